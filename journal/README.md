@@ -47,6 +47,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 - [Placement without a master](placement.md)
 - [Replica groups, degraded nodes and forced recovery](replica-groups.md)
+- [Recovery as one durable plan](recovery-plan.md)
 - [Where the range map lives](routing-directory.md)
 - [The stall of an overloaded node](overloaded-node.md)
 - [The cost of creating a database](database-creation.md)

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -94,7 +93,7 @@ func tabulateNodes(nodes ...adminapi.Node) [][]any {
 type rangeCommands struct {
 	List    listRangesCommand    `cmd:"" help:"List ranges in key order."`
 	Check   checkRangesCommand   `cmd:"" help:"Compare the replicas of every range."`
-	Recover recoverRangesCommand `cmd:"" help:"Rebuild ranges that have lost their majority for good from one replica."`
+	Recover recoverRangesCommand `cmd:"" help:"Declare the stopped storage nodes lost, and rebuild every range without a majority."`
 }
 
 type listRangesCommand struct {
@@ -114,43 +113,6 @@ func (c *listRangesCommand) Run(ctx context.Context, client *adminapi.Client) (e
 		return err
 	}
 	return c.printRanges(slices.DeleteFunc(ranges, func(listed adminapi.Range) bool { return c.Unavailable && listed.LeaderNodeID != 0 }))
-}
-
-type recoverRangesCommand struct {
-	RangeIDs       []uint64 `arg:"" name:"range-id" help:"IDs of the ranges."`
-	AcceptDataLoss bool     `required:"" help:"Confirm that the missing nodes will never run again with their disks, and that commits which only they had are lost."`
-	clientFlags
-}
-
-// Run continues after a failure, so that one range without a surviving replica does not hold back the others.
-func (c *recoverRangesCommand) Run(ctx context.Context, client *adminapi.Client) error {
-	wasUnavailable, err := findUnavailableRanges(ctx, client)
-	if err != nil {
-		return err
-	}
-	recovered, failures := []adminapi.Range{}, make([]error, len(c.RangeIDs))
-	for index, rangeID := range c.RangeIDs {
-		var ranges []adminapi.Range
-		ranges, failures[index] = client.RecoverRange(ctx, rangeID, adminapi.RecoverRequest{AcceptDataLoss: c.AcceptDataLoss})
-		recovered = append(recovered, ranges...)
-	}
-	// The recovery of a replica from before a split also covers other ranges, whose own requests then fail.
-	isUnavailable, err := findUnavailableRanges(ctx, client)
-	for index, rangeID := range c.RangeIDs {
-		if err == nil && wasUnavailable[rangeID] && !isUnavailable[rangeID] {
-			failures[index] = nil
-		}
-	}
-	return errors.Join(append(failures, err, c.printRanges(recovered))...)
-}
-
-func findUnavailableRanges(ctx context.Context, client *adminapi.Client) (map[uint64]bool, error) {
-	ranges, err := adminapi.Collect(client.ListRanges(ctx))
-	isUnavailable := map[uint64]bool{}
-	for _, listed := range ranges {
-		isUnavailable[listed.RangeID] = isUnavailable[listed.RangeID] || listed.LeaderNodeID == 0
-	}
-	return isUnavailable, err
 }
 
 func (f outputFlags) printRanges(ranges []adminapi.Range) error {

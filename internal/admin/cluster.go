@@ -32,11 +32,6 @@ type transferInput struct {
 	Body adminapi.TransferRequest
 }
 
-type recoverInput struct {
-	RangeID uint64 `path:"range_id"`
-	Body    adminapi.RecoverRequest
-}
-
 func (s *server) registerClusterOperations() {
 	register(s.api, route{method: http.MethodGet, path: databasePath + "/ranges", id: "list-database-ranges",
 		summary: "List the ranges that hold a database"}, s.listDatabaseRanges)
@@ -52,8 +47,6 @@ func (s *server) registerClusterOperations() {
 		summary: "Count databases and ranges"}, s.getStatus)
 	register(s.api, route{method: http.MethodGet, path: "/v1/ranges", id: "list-ranges",
 		summary: "List ranges"}, s.listRanges)
-	register(s.api, route{method: http.MethodPost, path: "/v1/ranges/{range_id}/recover", id: "recover-range",
-		summary: "Rebuild a range that has lost its majority for good from one replica", timeout: 2 * time.Minute}, s.recoverRange)
 	register(s.api, route{method: http.MethodGet, path: "/v1/nodes", id: "list-nodes",
 		summary: "List nodes"}, s.listNodes)
 	register(s.api, route{method: http.MethodPost, path: "/v1/nodes/{node_id}/drain", id: "drain-node",
@@ -151,14 +144,6 @@ func (s *server) listRanges(ctx context.Context, input *pageInput) (*body[admina
 		}
 	}
 	return &body[adminapi.RangePage]{page}, nil
-}
-
-func (s *server) recoverRange(ctx context.Context, input *recoverInput) (*body[adminapi.RangePage], error) {
-	if !input.Body.AcceptDataLoss {
-		return nil, huma.Error400BadRequest("accept_data_loss is false, but a recovery loses the commits that only the lost replicas had")
-	}
-	ranges, err := s.Control.RecoverRange(ctx, kv.RangeID(input.RangeID))
-	return &body[adminapi.RangePage]{adminapi.RangePage{Ranges: convertAll(ranges, convertRange)}}, err
 }
 
 func (s *server) listNodes(ctx context.Context, _ *struct{}) (*body[adminapi.NodeList], error) {

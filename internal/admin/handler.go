@@ -74,6 +74,7 @@ func RegisterAPI(mux *http.ServeMux, config Config) {
 	s.registerRestoreOperations()
 	s.registerBackupOperations()
 	s.registerClusterOperations()
+	s.registerRecoveryOperations()
 	s.registerUpgradeOperations()
 
 	mux.Handle("GET /openapi.json", apiMux)
@@ -112,7 +113,7 @@ func convertError(err error) error {
 		return huma.Error400BadRequest(err.Error())
 	case errors.Is(err, kv.ErrDatabaseNotFound), sqlstate.HasCode(err, sqlstate.DatabaseDropped):
 		return huma.Error404NotFound(kv.ErrDatabaseNotFound.Error())
-	case errors.Is(err, control.ErrNodeNotFound), errors.Is(err, control.ErrRangeNotFound), errors.Is(err, kv.ErrSnapshotNotFound):
+	case errors.Is(err, control.ErrNodeNotFound), errors.Is(err, control.ErrRangeNotFound), errors.Is(err, control.ErrNoRecovery), errors.Is(err, kv.ErrSnapshotNotFound):
 		return huma.Error404NotFound(err.Error())
 	case errors.Is(err, kv.ErrDatabaseExists), errors.Is(err, control.ErrRecoveryRefused), errors.Is(err, kv.ErrDeleteProtected), errors.Is(err, control.ErrUpgradeIncomplete),
 		errors.Is(err, kv.ErrLoadAborted), errors.Is(err, kv.ErrTooManySnapshots), errors.Is(err, tenant.ErrSourceChanged), errors.Is(err, tenant.ErrNoHistory):

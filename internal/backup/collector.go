@@ -61,11 +61,6 @@ func (c *Collector) GetFailureCount() int64 { return c.failureCount.Load() }
 // Run collects garbage periodically until ctx ends.
 func (c *Collector) Run(ctx context.Context, node Node) {
 	for clock.SystemRuntime.Sleep(ctx, shardCheckInterval) == nil {
-		if node.IsLeader(keys.MakeHashBoundary(0, shardCount)) {
-			if err := c.config.markRequestedGaps(ctx); err != nil && ctx.Err() == nil {
-				c.config.Logger.Warn("cannot serve the requests of `range recover` for new base images", "error", err)
-			}
-		}
 		if err := c.CollectGarbage(ctx, node); err != nil && ctx.Err() == nil {
 			c.failureCount.Add(1)
 			c.config.Logger.Error("cannot collect the backup's garbage", "error", err)

@@ -51,9 +51,6 @@ func (r *Reader) ReadTime(ctx context.Context, name string, databaseID kv.Versio
 
 // Flush returns once the store has the state of a database with every commit that was acknowledged before the call.
 func (r *Reader) Flush(ctx context.Context, name string, databaseID kv.Version) error {
-	if err := r.config.markRequestedGap(ctx, name); err != nil {
-		return err
-	}
 	database := databaseKey{name: name, id: databaseID}
 	err := r.flushState(ctx, database, latestPosition.version, latestPosition)
 	if errors.Is(err, errIncompleteStore) {
@@ -68,9 +65,6 @@ func (r *Reader) Flush(ctx context.Context, name string, databaseID kv.Version) 
 
 // FlushVersion returns once the current store has every commit of a database up to version.
 func (r *Reader) FlushVersion(ctx context.Context, name string, databaseID, version kv.Version) error {
-	if err := r.config.markRequestedGap(ctx, name); err != nil {
-		return err
-	}
 	_, err := r.flushVersion(ctx, databaseKey{name: name, id: databaseID}, version)
 	return err
 }

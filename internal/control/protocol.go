@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
+	"github.com/baltra/baltradb/internal/recovery"
 )
 
 // The values of Node.Role.
@@ -32,6 +33,8 @@ type NodeState struct {
 	Identity Identity
 	NodeID   kv.NodeID
 	Settings clusterconfig.Settings `json:",omitempty"`
+	// RecoveryPlan is nil unless one is unfinished. A node that joins meanwhile needs its fence too.
+	RecoveryPlan *recovery.Plan `json:",omitempty"`
 }
 
 // Node describes a node to an operator.
@@ -85,17 +88,6 @@ type ReplicaReport struct {
 	IsSuspended bool `json:",omitempty"`
 	// IsWithheld means that the disk is old or an unchecked copy, so the node creates no replica.
 	IsWithheld bool `json:",omitempty"`
-	// LastLogTerm and LastLogIndex are set only by ListSurvivorsProcedure.
-	LastLogTerm, LastLogIndex uint64 `json:",omitzero"`
-}
-
-// RecoveryRequest has the fields of the same names in replica.Recovery, and one more.
-type RecoveryRequest struct {
-	Descriptor                          *kv.RangeDescriptor
-	OtherDescriptors, RoutedDescriptors []*kv.RangeDescriptor
-	AbsentNodeIDs                       []kv.NodeID
-	// FollowsLostRecovery means that the running nodes may have missed the versions of an earlier recovery.
-	FollowsLostRecovery bool
 }
 
 // HotDatabase is a database with its recent load.
@@ -137,14 +129,10 @@ var (
 	GetReportProcedure = Procedure[None, NodeReport]("GetReport")
 	// ListReplicasProcedure returns the node's replicas that overlap a span.
 	ListReplicasProcedure = Procedure[keys.Span, []ReplicaReport]("ListReplicas")
-	// ListSurvivorsProcedure is ListReplicasProcedure that also waits for the end of each replica's log.
-	ListSurvivorsProcedure = Procedure[keys.Span, []ReplicaReport]("ListSurvivors")
 	// AnnounceProcedure tells the node that a query node is live.
 	AnnounceProcedure = Procedure[Announcement, AnnouncementReply]("Announce")
 	// DrainProcedure tells the node to drain, if the ID is its own, and otherwise that a node is not coming back.
 	DrainProcedure = Procedure[kv.NodeID, None]("Drain")
-	// RecoverProcedure makes the node's replica the only member of its range, if it has the given descriptor. It returns the recovered spans.
-	RecoverProcedure = Procedure[RecoveryRequest, []keys.Span]("Recover")
 )
 
 // The procedures of a range's leader.

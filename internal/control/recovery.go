@@ -2,11 +2,9 @@ package control
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -15,310 +13,188 @@ import (
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/kvclient/routing"
+	"github.com/baltra/baltradb/internal/recovery"
 	"github.com/baltra/baltradb/internal/rpc"
 )
 
 var (
 	// ErrRangeNotFound means that no known range has the ID.
 	ErrRangeNotFound = errors.New("range does not exist")
-	// ErrRecoveryRefused means that a range does not need a forced recovery, or that none is possible. It had no effect.
+	// ErrRecoveryRefused means that no range needs a forced recovery, or that none is possible. It had no effect.
 	ErrRecoveryRefused = errors.New("range was not recovered")
+	// ErrNoRecovery means that no running storage node has coordinated a recovery.
+	ErrNoRecovery = errors.New("no recovery is known")
 )
 
 const (
-	// maxGenerationLag is far below what a forced recovery adds to a generation.
-	maxGenerationLag = 1 << 20
-	// recoveryGenerationGap is replica.RecoveryGap.
-	recoveryGenerationGap = 1 << 24
-	// memberWaitTimeout leaves half of an admin request's time for the recovery.
-	memberWaitTimeout, memberPollInterval = 15 * time.Second, 250 * time.Millisecond
-	// partitionProbeTimeout delays each recovery while a lost host is silent.
-	partitionProbeTimeout = time.Second
+	// planTimeout is how long a refusal that may be transient is retried.
+	planTimeout          = 15 * time.Second
+	recoveryPollInterval = 250 * time.Millisecond
 )
 
-// survivor is a replica that answered.
-type survivor struct {
-	node Node
-	ReplicaReport
+// The procedures of a forced recovery.
+var (
+	// SurveyProcedure returns the node's copies of ranges.
+	SurveyProcedure = Procedure[None, recovery.NodeSurvey]("Survey")
+	// PrepareRecoveryProcedure has no effect, and fails if the node cannot do its part of a plan now.
+	PrepareRecoveryProcedure = Procedure[*recovery.Plan, None]("PrepareRecovery")
+	// StoreRecoveryProcedure durably stores a plan, unless the node has a later one. The plan's coordinator then drives it to its end.
+	StoreRecoveryProcedure = Procedure[*recovery.Plan, None]("StoreRecovery")
+	// ApplyRecoveryProcedure takes the node's remaining steps of the stored plan with a version.
+	ApplyRecoveryProcedure = Procedure[kv.Version, None]("ApplyRecovery")
+	// GetRecoveryProcedure describes the last plan that the node has coordinated.
+	GetRecoveryProcedure = Procedure[None, recovery.Status]("GetRecovery")
+)
+
+// RecoveryOptions are the arguments of StartRecovery.
+type RecoveryOptions struct {
+	// RangeIDs, which may be empty, must all be among the ranges without a majority.
+	RangeIDs []kv.RangeID
+	// SkipsRestore is recovery.Plan.SkipsRestore.
+	SkipsRestore bool
+	// IsDryRun only computes the plan.
+	IsDryRun bool
 }
 
-// RecoverRange rebuilds a range that has lost its majority from its most advanced surviving replica, and returns the
-// ranges that then hold its keys. Commits that only the lost replicas had are lost. The caller guarantees that those
-// never run again: together they would be a second majority.
-func (c *Client) RecoverRange(ctx context.Context, rangeID kv.RangeID) ([]Range, error) {
-	if err := c.waitForMembers(ctx); err != nil {
-		return nil, err
-	}
-	ranges, err := c.ListRanges(ctx, keys.ClusterSpan, 0)
-	if err != nil {
-		return nil, err
-	}
-	// addUnlistedSpans can repeat the ID of a range that serves.
-	index := slices.IndexFunc(ranges, func(listed Range) bool { return listed.Descriptor.RangeID == rangeID && !listed.hasLiveMajority() })
-	if index < 0 {
-		index = slices.IndexFunc(ranges, func(listed Range) bool { return listed.Descriptor.RangeID == rangeID })
-	}
-	if index < 0 {
-		return nil, fmt.Errorf("%w: %d", ErrRangeNotFound, rangeID)
-	}
-	span := ranges[index].Descriptor.Span
-	// The survivor's log may end with splits, whose right sides have lost their majority too.
-	for remaining := span; !remaining.IsEmpty(); {
-		recovered, err := c.recoverRangeOfKey(ctx, ranges, remaining.Start)
-		if err != nil {
+// StartRecovery declares the storage nodes that do not run lost, and durably starts the recovery of all ranges that have no majority
+// without them. If an unfinished plan has the same survivors and options, it returns that one.
+func (c *Client) StartRecovery(ctx context.Context, options RecoveryOptions) (*recovery.Plan, error) {
+	var previous *recovery.Plan
+	for deadline := time.Now().Add(planTimeout); ; {
+		survey, members, err := c.surveyNodes(ctx)
+		var plan *recovery.Plan
+		if err == nil {
+			survey.SkipsRestore = options.SkipsRestore
+			if unfinished := survey.FindUnfinishedPlan(); unfinished != nil && canContinue(unfinished, survey) {
+				return unfinished, nil
+			} else if plan, err = recovery.MakePlan(survey); err != nil {
+				err = fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
+			} else if err = checkPlanIsExpected(plan, survey, options.RangeIDs); err != nil {
+				return c.findRepeatedPlan(ctx, plan, options, err)
+			} else if err = c.preparePlan(ctx, members, plan, previous); err == nil && options.IsDryRun {
+				return plan, nil
+			} else if err == nil {
+				return plan, CallEachNode(ctx, c.endpoint, members, []kv.NodeID{plan.CoordinatorID}, StoreRecoveryProcedure, plan)
+			}
+		}
+		if isFirstPlan := plan != nil && previous == nil; !errors.Is(err, ErrRecoveryRefused) || !isFirstPlan && time.Now().After(deadline) {
+			return nil, err
+		} else if err := clock.SystemRuntime.Sleep(ctx, recoveryPollInterval); err != nil {
 			return nil, err
 		}
-		remaining.Start = recovered.Descriptor.Span.End
-	}
-	return c.ListRanges(ctx, span, 0)
-}
-
-// waitForMembers returns once gossip has had the time to find the running nodes, and each live one answers. A recovery discards the
-// newer replicas of a node that it misses.
-func (c *Client) waitForMembers(ctx context.Context) error {
-	for deadline := time.Now().Add(memberWaitTimeout); ; {
-		members, reports, err := c.collectReports(ctx)
-		if err != nil {
-			return err
-		}
-		err = cmp.Or(
-			checkRunningMembersAnswered(c.endpoint, members, reports), checkNoPartitionedNode(ctx, c.endpoint, members, c.router.ListContactAddresses()),
-		)
-		for nodeID, report := range reports {
-			if report.IsDiscovering {
-				err = fmt.Errorf("%w: node %d has just started, so nodes with newer replicas may not have found it; repeat the command", ErrRecoveryRefused, nodeID)
-			}
-		}
-		if err == nil || time.Now().After(deadline) {
-			return err
-		}
-		if err := clock.SystemRuntime.Sleep(ctx, memberPollInterval); err != nil {
-			return err
-		}
+		previous = plan
 	}
 }
 
-// checkRunningMembersAnswered ignores a process that has exited, which gossip takes seconds to notice.
-func checkRunningMembersAnswered[Reply any](endpoint *rpc.Endpoint, members []Node, replies map[kv.NodeID]Reply) error {
-	for _, member := range members {
-		if _, hasAnswered := replies[member.NodeID]; member.IsLive && !hasAnswered && !endpoint.IsPortClosed(member.Address) {
-			return fmt.Errorf("%w: node %d at %s may have newer replicas, and does not answer although gossip lists it as live; "+
-				"repair its link to the query node or stop it, and repeat the command", ErrRecoveryRefused, member.NodeID, member.Address)
+// findRepeatedPlan returns the last plan if that has recovered options.RangeIDs and current has no steps, so that a client can name
+// each range in a request of its own. Otherwise it returns refusal.
+func (c *Client) findRepeatedPlan(ctx context.Context, current *recovery.Plan, options RecoveryOptions, refusal error) (*recovery.Plan, error) {
+	last, err := c.GetRecovery(ctx)
+	if err != nil || len(current.Steps) > 0 || options.IsDryRun {
+		return nil, refusal
+	}
+	for _, rangeID := range options.RangeIDs {
+		if !slices.ContainsFunc(last.Plan.Steps, func(step recovery.Step) bool { return step.RangeID == rangeID || step.Source.RangeID == rangeID }) {
+			return nil, refusal
 		}
+	}
+	return last.Plan, nil
+}
+
+func canContinue(plan *recovery.Plan, survey *recovery.Survey) bool {
+	return plan.SkipsRestore == survey.SkipsRestore && !slices.ContainsFunc(plan.SurvivorIDs, func(nodeID kv.NodeID) bool {
+		_, isRunning := survey.Nodes[nodeID]
+		return !isRunning
+	})
+}
+
+func checkPlanIsExpected(plan *recovery.Plan, survey *recovery.Survey, rangeIDs []kv.RangeID) error {
+	steps := slices.Concat(plan.InheritedSteps, plan.Steps)
+	for _, rangeID := range rangeIDs {
+		descriptor := survey.FindDescriptor(rangeID)
+		if descriptor == nil {
+			return fmt.Errorf("%w: %d", ErrRangeNotFound, rangeID)
+		}
+		// ListRanges names keys that no current descriptor covers by the ID of their source.
+		if !slices.ContainsFunc(steps, func(step recovery.Step) bool {
+			return step.Source.RangeID == rangeID || step.Span.Overlaps(descriptor.Span)
+		}) {
+			return fmt.Errorf("%w: a majority of the replicas of range %d answers", ErrRecoveryRefused, rangeID)
+		}
+	}
+	if len(steps) == 0 {
+		return fmt.Errorf("%w: a majority of the replicas of every range answers", ErrRecoveryRefused)
 	}
 	return nil
 }
 
-// checkNoPartitionedNode fails if a storage node answers that is not live in members, which come from one side of a network partition.
-// It asks the other members and contactAddresses, since a node that has started during the partition knows no member beyond it.
-func checkNoPartitionedNode(ctx context.Context, endpoint *rpc.Endpoint, members []Node, contactAddresses []string) error {
-	isLive, needsProbe := map[kv.NodeID]bool{}, map[string]bool{}
-	for _, address := range contactAddresses {
-		needsProbe[address] = true
+// preparePlan requires that previous, the plan of the last survey, agrees with plan. A survey is not atomic, so a range that moves
+// during one can seem to lack a majority.
+func (c *Client) preparePlan(ctx context.Context, members []Node, plan, previous *recovery.Plan) error {
+	if previous == nil || !slices.Equal(plan.SurvivorIDs, previous.SurvivorIDs) || !slices.EqualFunc(plan.Steps, previous.Steps, func(a, b recovery.Step) bool {
+		return bytes.Equal(a.Span.Start, b.Span.Start) && bytes.Equal(a.Span.End, b.Span.End)
+	}) {
+		return fmt.Errorf("%w: the set of ranges without a majority is still changing; repeat the command", ErrRecoveryRefused)
 	}
-	for _, member := range members {
-		isLive[member.NodeID], needsProbe[member.Address] = member.IsLive, !member.IsLive
+	if err := CallEachNode(ctx, c.endpoint, members, plan.ListActiveNodes(), PrepareRecoveryProcedure, plan); err != nil {
+		return fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, partitionProbeTimeout)
-	defer cancel()
-	var probes errgroup.Group
-	for address, isProbed := range needsProbe {
-		if !isProbed {
-			continue
-		}
-		probes.Go(func() error {
-			// A lost node gives an error, and so an empty report.
-			report, _ := GetReportProcedure.CallNode(ctx, endpoint, address, 0, None{})
-			for _, node := range report.Nodes {
-				if node.Role == RoleStorage && !isLive[node.NodeID] {
-					return fmt.Errorf("%w: node %d at %s answers, but another storage node does not reach it; "+
-						"repair the network between the storage nodes or stop those that are cut off, and repeat the command", ErrRecoveryRefused, node.NodeID, address)
-				}
+	return nil
+}
+
+// CallEachNode fails unless a procedure succeeds on all of nodeIDs, whose addresses are in members.
+func CallEachNode[Request any](
+	ctx context.Context, endpoint *rpc.Endpoint, members []Node, nodeIDs []kv.NodeID, procedure Procedure[Request, None], request Request,
+) error {
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentCallCount)
+	for _, nodeID := range nodeIDs {
+		group.Go(func() error {
+			index := slices.IndexFunc(members, func(member Node) bool { return member.NodeID == nodeID })
+			if index < 0 {
+				return fmt.Errorf("gossip does not list node %d", nodeID)
 			}
-			return nil
+			_, err := procedure.CallNode(ctx, endpoint, members[index].Address, nodeID, request)
+			return err
 		})
 	}
-	return probes.Wait()
+	return group.Wait()
 }
 
-// recoverRangeOfKey recovers the range of key, and waits for its leader. listed holds all ranges.
-func (c *Client) recoverRangeOfKey(ctx context.Context, listed []Range, key []byte) (recovered Range, err error) {
-	for isRecovered := false; !isRecovered; {
-		spans, err := c.recoverNextReplica(ctx, listed, key)
-		if err != nil {
-			return recovered, err
-		}
-		isRecovered = slices.ContainsFunc(spans, func(span keys.Span) bool { return span.Contains(key) })
-	}
-	point := keys.Span{Start: key, End: keys.MakeSuccessor(key)}
-	err = Retry(ctx, func() error {
-		ranges, err := c.ListRanges(ctx, point, 0)
-		if err = cmp.Or(err, checkSettled(ranges, point, 0)); err == nil {
-			recovered = ranges[0]
-		}
-		return err
-	})
-	return recovered, err
-}
-
-// recoverNextReplica returns the spans that it has recovered. They lack key if another replica had to be recovered first, or if
-// the survivor's log has split key off.
-func (c *Client) recoverNextReplica(ctx context.Context, listed []Range, key []byte) ([]keys.Span, error) {
+// GetRecovery describes the last plan whose coordinator answers.
+func (c *Client) GetRecovery(ctx context.Context) (newest recovery.Status, _ error) {
 	members, err := callAnyNode(ctx, c, ListMembersProcedure, None{})
 	if err != nil {
-		return nil, err
+		return newest, err
 	}
-	// The range map may name too few nodes, or only lost ones, so every node is asked.
-	replies := callNodes(ctx, c, members, ListSurvivorsProcedure, keys.ClusterSpan)
-	if err := checkRunningMembersAnswered(c.endpoint, members, replies); err != nil {
-		return nil, err
-	}
-	var survivors []survivor
-	for _, member := range members {
-		for _, report := range replies[member.NodeID] {
-			survivors = append(survivors, survivor{member, report})
+	for _, status := range callNodes(ctx, c, members, GetRecoveryProcedure, None{}) {
+		if status.Plan != nil && (newest.Plan == nil || status.Plan.Version > newest.Plan.Version) {
+			newest = status
 		}
 	}
-	chosen, err := chooseSurvivor(discountAbsentVoters(listed, replies), survivors, key)
-	if err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
+	if newest.Plan == nil {
+		return newest, ErrNoRecovery
 	}
-	request := RecoveryRequest{
-		Descriptor: chosen.Descriptor, OtherDescriptors: listOtherDescriptors(survivors, chosen), AbsentNodeIDs: listAbsentNodes(chosen.Descriptor, replies),
-		FollowsLostRecovery: hasLostRecovery(listed, survivors),
-	}
-	for _, route := range c.router.ListRoutes(findAffectedSpan(survivors, chosen)) {
-		request.RoutedDescriptors = append(request.RoutedDescriptors, route.Descriptor)
-	}
-	spans, err := RecoverProcedure.CallNode(ctx, c.endpoint, chosen.node.Address, chosen.node.NodeID, request)
-	if _, isRefusal := errors.AsType[Failure](err); isRefusal {
-		return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
-	}
-	return spans, err
+	return newest, nil
 }
 
-// hasLostRecovery reports whether a listed range has been recovered, but no survivor has. That holds for only the first range of
-// an incident, so the version clock makes one large jump.
-func hasLostRecovery(listed []Range, survivors []survivor) bool {
-	return slices.ContainsFunc(listed, func(other Range) bool { return other.Descriptor.Generation >= recoveryGenerationGap }) &&
-		!slices.ContainsFunc(survivors, func(other survivor) bool { return other.Descriptor.Generation >= recoveryGenerationGap })
+// WaitForRecovery returns the status of plan, or of one that has superseded it, once that has ended or timeout has passed.
+func (c *Client) WaitForRecovery(ctx context.Context, plan *recovery.Plan, timeout time.Duration) recovery.Status {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	status := recovery.Status{Plan: plan}
+	for status.Report == nil && clock.SystemRuntime.Sleep(ctx, recoveryPollInterval) == nil {
+		if latest, err := c.GetRecovery(ctx); err == nil && latest.Plan.Version >= plan.Version {
+			status = latest
+		}
+	}
+	return status
 }
 
-// listAbsentNodes returns the members of descriptor that have answered without a replica of its start key. Such a node has been
-// removed, or waits for a snapshot. In both cases it has no commit of the range.
-func listAbsentNodes(descriptor *kv.RangeDescriptor, replies map[kv.NodeID][]ReplicaReport) (nodeIDs []kv.NodeID) {
-	holdsStart := func(report ReplicaReport) bool { return report.Descriptor.Span.Contains(descriptor.Span.Start) }
-	for _, member := range descriptor.Replicas {
-		if reply, hasAnswered := replies[member.NodeID]; hasAnswered && !slices.ContainsFunc(reply, holdsStart) {
-			nodeIDs = append(nodeIDs, member.NodeID)
-		}
-	}
-	return nodeIDs
-}
-
-// discountAbsentVoters returns a copy of listed in which the absent nodes of a range that does not serve are not live.
-func discountAbsentVoters(listed []Range, replies map[kv.NodeID][]ReplicaReport) []Range {
-	listed = slices.Clone(listed)
-	for index, other := range listed {
-		if other.isServing() || !other.hasLiveMajority() {
-			continue
-		}
-		presentReplies := maps.Clone(replies)
-		for _, nodeID := range listAbsentNodes(other.Descriptor, replies) {
-			delete(presentReplies, nodeID)
-		}
-		listed[index].LiveReplicaCount = makeRange(ReplicaReport{Route: routing.Route{Descriptor: other.Descriptor}}, false, presentReplies).LiveReplicaCount
-	}
-	return listed
-}
-
-// compareProgress orders two replicas of one range ID. Only the logs of one Raft group are comparable, and a recovery starts another.
-// It applies the whole log, whatever is applied so far.
-func compareProgress(a, b survivor) int {
-	if first, second := a.Descriptor.Generation, b.Descriptor.Generation; max(first, second)-min(first, second) > maxGenerationLag {
-		return cmp.Compare(first, second)
-	}
-	return cmp.Or(cmp.Compare(a.LastLogTerm, b.LastLogTerm), cmp.Compare(a.LastLogIndex, b.LastLogIndex), cmp.Compare(a.AppliedIndex, b.AppliedIndex))
-}
-
-// chooseSurvivor returns the most advanced replica of key, or one that must be recovered before it. It fails if the recovery would
-// replace the data of a listed range that has a majority by older data.
-func chooseSurvivor(listed []Range, survivors []survivor, key []byte) (survivor, error) {
-	holders := slices.DeleteFunc(slices.Clone(survivors), func(other survivor) bool { return !other.Descriptor.Span.Contains(key) })
-	if len(holders) == 0 {
-		return survivor{}, fmt.Errorf("no replica of key %x answers", key)
-	}
-	newest := slices.MaxFunc(holders, func(a, b survivor) int { return cmp.Compare(a.Descriptor.Generation, b.Descriptor.Generation) }).Descriptor
-	chosen := slices.MaxFunc(slices.DeleteFunc(holders, func(other survivor) bool { return other.Descriptor.RangeID != newest.RangeID }), compareProgress)
-	others := listOtherDescriptors(survivors, chosen)
-	for _, other := range listed {
-		descriptor := other.Descriptor
-		if !descriptor.Span.Overlaps(newest.Span) || !other.hasLiveMajority() {
-			continue
-		}
-		isSpared := !descriptor.Span.Contains(key) && slices.ContainsFunc(others, func(spared *kv.RangeDescriptor) bool {
-			return spared.Generation > newest.Generation && spared.Span.ContainsSpan(descriptor.Span.Intersect(newest.Span))
-		})
-		// A replica that its range still counts on catches up by itself. That of a learner's node is retained instead.
-		member, isMember := descriptor.FindReplica(chosen.node.NodeID)
-		if !isSpared || isMember && !member.IsLearner && descriptor.RangeID == newest.RangeID && !chosen.IsSuspended {
-			return chosen, fmt.Errorf("a majority of the replicas of range %d answers", descriptor.RangeID)
-		}
-	}
-	if orphanedKey := findOrphanedKey(listed, survivors, newest); orphanedKey != nil {
-		return chooseSurvivor(listed, survivors, orphanedKey)
-	}
-	return chosen, nil
-}
-
-// findAffectedSpan returns the span of chosen and of its neighbors on the same node, which an unfinished merge can involve.
-func findAffectedSpan(survivors []survivor, chosen survivor) keys.Span {
-	own, affected := chosen.Descriptor, chosen.Descriptor.Span
-	for _, other := range survivors {
-		if span := other.Descriptor.Span; other.node.NodeID == chosen.node.NodeID && bytes.Equal(span.End, own.Span.Start) {
-			affected.Start = span.Start
-		} else if other.node.NodeID == chosen.node.NodeID && bytes.Equal(span.Start, own.Span.End) {
-			affected.End = span.End
-		}
-	}
-	return affected
-}
-
-// listOtherDescriptors returns RecoveryRequest.OtherDescriptors.
-func listOtherDescriptors(survivors []survivor, chosen survivor) (descriptors []*kv.RangeDescriptor) {
-	own, affected := chosen.Descriptor, findAffectedSpan(survivors, chosen)
-	for _, other := range survivors {
-		isBehind := other.Descriptor.RangeID == own.RangeID && compareProgress(other, chosen) <= 0
-		if other.node.NodeID != chosen.node.NodeID && other.Descriptor.Span.Overlaps(affected) && !isBehind {
-			descriptors = append(descriptors, other.Descriptor)
-		}
-	}
-	return descriptors
-}
-
-// findOrphanedKey returns a key after recovered.Span whose newest replica is from before a split, and would be deleted as
-// obsolete by the recovery of that span. It returns nil if there is none.
-func findOrphanedKey(listed []Range, survivors []survivor, recovered *kv.RangeDescriptor) []byte {
-	for _, obsolete := range survivors {
-		span := obsolete.Descriptor.Span
-		if !recovered.Span.Contains(span.Start) || !span.Contains(recovered.Span.End) || obsolete.Descriptor.Generation >= recovered.Generation {
-			continue
-		}
-		covered := []keys.Span{recovered.Span}
-		for _, other := range survivors {
-			if other.Descriptor.Generation > obsolete.Descriptor.Generation {
-				covered = append(covered, other.Descriptor.Span)
-			}
-		}
-		for _, other := range listed {
-			if other.hasLiveMajority() {
-				covered = append(covered, other.Descriptor.Span)
-			}
-		}
-		if orphaned := span.Subtract(covered); len(orphaned) > 0 {
-			return orphaned[0].Start
-		}
-	}
-	return nil
+// ListRecoveredRanges returns the ranges that now hold the keys of plan's steps.
+func (c *Client) ListRecoveredRanges(ctx context.Context, plan *recovery.Plan) ([]Range, error) {
+	ranges, err := c.ListRanges(ctx, keys.ClusterSpan, 0)
+	return slices.DeleteFunc(ranges, func(listed Range) bool {
+		return !slices.ContainsFunc(plan.Steps, func(step recovery.Step) bool { return step.Span.Overlaps(listed.Descriptor.Span) })
+	}), err
 }

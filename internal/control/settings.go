@@ -54,7 +54,7 @@ func (c *Client) FetchSettings(ctx context.Context) (clusterconfig.Settings, err
 
 // adoptSettings ignores settings that this binary is too old for, which GetSupportContext reports.
 func (c *Client) adoptSettings(settings clusterconfig.Settings) {
-	if !c.settings.GetSettings().Covers(settings) && c.endpoint.RequireVersion(settings.GetVersions().Required) == nil {
+	if !c.settings.GetSettings().Covers(settings) && c.endpoint.ApplySettings(settings) == nil {
 		c.settings.Merge(settings)
 	}
 }

@@ -47,6 +47,8 @@ type Config struct {
 	MaxOnePhaseSize int
 	// FilterDrops is for StartTask. By default, every drop is taken as unused.
 	FilterDrops kv.DropFilter
+	// Flags are added to every request.
+	Flags message.Flags
 }
 
 // Client implements kv.Cluster.
@@ -170,6 +172,7 @@ func (c *Client) delayLargeRequest(ctx context.Context, encodedSize int) error {
 
 func (c *Client) sendOnce(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) (encodedSize int, err error) {
 	buffer := requestPool.Get().(*[]byte)
+	request.Flags |= c.config.Flags
 	*buffer = request.Append((*buffer)[:0])
 	request.MarkDeferrable(*buffer)
 	encodedSize = len(*buffer)

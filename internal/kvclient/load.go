@@ -40,6 +40,15 @@ func (c *Client) ImportDatabase(ctx context.Context, name string, create *messag
 	return header, nil
 }
 
+// RecreateDatabase sends a create with a RecoveryTime. replacedIncarnation is zero if the name has no database.
+func (c *Client) RecreateDatabase(ctx context.Context, name string, replacedIncarnation kv.Version, create *message.Create, state kv.State) error {
+	_, err := c.loadState(ctx, name, &message.Request{Body: create, Incarnation: replacedIncarnation}, &create.Content, state)
+	if hasStatus(err, message.StatusConditionFailed) {
+		return kv.ErrDatabaseDeleted
+	}
+	return err
+}
+
 // RestoreDatabase implements kv.Cluster.
 func (c *Client) RestoreDatabase(ctx context.Context, name string, replaced kv.Snapshot, state kv.State) (kv.Snapshot, error) {
 	restore := &message.Restore{Replaced: replaced}

@@ -68,6 +68,7 @@ type Endpoint struct {
 	peers           map[Target]*Peer
 	connections     map[*connection]struct{}
 	requiredVersion clusterconfig.Version
+	recoveryState   clusterconfig.RecoveryState
 }
 
 // NewEndpoint returns an endpoint that belongs to no cluster yet.

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -37,6 +38,8 @@ type hello struct {
 	versionRange
 	Source       identity  `json:"source"`
 	TargetNodeID kv.NodeID `json:"target_node_id"`
+	// RecoveryVersion is the clusterconfig.RecoveryState.Version that Source knows.
+	RecoveryVersion kv.Version `json:"recovery_version,omitempty"`
 	// StreamMethod is zero for a connection of frames.
 	StreamMethod Method `json:"stream_method"`
 }
@@ -75,6 +78,9 @@ func (e *Endpoint) exchangePrefaces(socket *socket) error {
 }
 
 func (e *Endpoint) dial(ctx context.Context, target Target, streamMethod Method) (net.Conn, *socket, error) {
+	if err := e.checkNotLost(target.NodeID); err != nil {
+		return nil, nil, err
+	}
 	// The kernel of a paused process still accepts connections, so each step has its own timeout.
 	dialer := net.Dialer{Timeout: e.config.PingTimeout, Control: func(_, address string, _ syscall.RawConn) error {
 		host, _, _ := net.SplitHostPort(address)
@@ -96,6 +102,7 @@ func (e *Endpoint) dial(ctx context.Context, target Target, streamMethod Method)
 	if err == nil {
 		socket.remoteVersions, err = e.sendHello(stream, hello{
 			versionRange: e.getVersionRange(), Source: *e.identity.Load(), TargetNodeID: target.NodeID, StreamMethod: streamMethod,
+			RecoveryVersion: e.getRecoveryState().Version,
 		})
 	}
 	if err != nil {
@@ -148,6 +155,9 @@ func (e *Endpoint) sendHello(stream net.Conn, message hello) (remote versionRang
 	if err := readHandshakeMessage(stream, &refusal); err != nil {
 		return remote, err
 	}
+	if refusal == ErrNodeLost.Error() {
+		e.endSupport(ErrNodeLost)
+	}
 	err = readHandshakeMessage(stream, &remote)
 	if supportError := e.checkSupport(remote.Min); supportError != nil {
 		return remote, fmt.Errorf("%w: %w", ErrRefused, supportError)
@@ -199,7 +209,7 @@ func (e *Endpoint) checkHello(message hello) error {
 	case message.StreamMethod != 0 && e.streamHandlers[message.StreamMethod].Load() == nil:
 		return fmt.Errorf("node does not serve streams of method %d yet", message.StreamMethod)
 	}
-	return e.checkVersionRange(message.versionRange)
+	return cmp.Or(e.checkSourceNotLost(message), e.checkVersionRange(message.versionRange))
 }
 
 func writeHandshakeMessages(stream io.Writer, messages ...any) error {

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -55,7 +56,7 @@ func (e *Endpoint) checkSupport(requiredVersion clusterconfig.Version) error {
 }
 
 // GetSupportContext returns a context that is canceled with clusterconfig.ErrBinaryTooOld once the cluster requires a version
-// above Config.MaxVersion. The node should then exit.
+// above Config.MaxVersion. The node should then exit. The other cause is ErrNodeLost.
 func (e *Endpoint) GetSupportContext() context.Context { return e.supportContext }
 
 // setRemoteVersions checks the range again, because RequireVersion skips a connection during its handshake.
@@ -66,7 +67,7 @@ func (c *connection) setRemoteVersions(remote versionRange) {
 
 func (c *connection) closeIfOutdated() {
 	if remote := c.remoteVersions.Load(); remote != nil {
-		if err := c.endpoint.checkVersionRange(*remote); err != nil {
+		if err := cmp.Or(c.endpoint.checkVersionRange(*remote), c.endpoint.checkNotLost(c.getRemoteNodeID())); err != nil {
 			c.close(err)
 		}
 	}

@@ -48,8 +48,6 @@ type Config struct {
 	MaxVersion clusterconfig.Version
 	// AcceptsOldDisk is replica.Config.AcceptsOldDisk.
 	AcceptsOldDisk bool
-	// IndexIDCounter is concurrency.ForcedRecovery.IndexIDCounter.
-	IndexIDCounter concurrency.CounterRecord
 	// FilterDrops is kvclient.Config.FilterDrops.
 	FilterDrops kv.DropFilter
 	Placement   placement.Config

@@ -6,61 +6,20 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/baltra/baltradb/internal/backup"
-	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/recovery"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
-const (
-	// tombstoneReaderCount bounds the concurrent requests to the backup store.
-	tombstoneReaderCount = 64
-	// diskCheckTimeout outlasts the time in which a starting node asks its peers and witnesses about its disk.
-	diskCheckTimeout = 10 * time.Second
-	// lostRecoveryVersionGap, 407 days of versions, covers earlier recoveries of 2,048 ranges, each of which has advanced the version clock.
-	lostRecoveryVersionGap kv.Version = 1 << 45
-	// maxClockOriginError bounds how far nodeRecord.VersionClockOrigin is late, and so how often it is written.
-	maxClockOriginError = 10 * time.Minute
-	// minWallClockYear excludes a wall clock that has not been set, whose origin would be kept as the earliest.
-	minWallClockYear = 2026
-)
-
-// GetVersionClock implements membership.VersionClock.
-func (n *node) GetVersionClock() kv.Version { return n.server.GetVersionClock() }
-
-// ObserveVersionClock implements membership.VersionClock.
-func (n *node) ObserveVersionClock(version kv.Version) {
-	n.server.ObserveVersionClock(version)
-	if time.Now().Year() < minWallClockYear {
-		return
-	}
-	origin := time.Now().Round(0).Add(-time.Duration(n.server.GetVersionClock()) * time.Microsecond)
-	if stored := n.getRecord().VersionClockOrigin; !stored.IsZero() && stored.Sub(origin) < maxClockOriginError {
-		return
-	}
-	if err := n.updateRecord(func(record *nodeRecord) error {
-		record.VersionClockOrigin = origin
-		return nil
-	}); err != nil {
-		n.logger.Error("cannot store the origin of the version clock", "error", err)
-	}
-}
-
-// estimateVersionClock includes the time for which the node was down, which no peer may be left to tell.
-func (n *node) estimateVersionClock() kv.Version {
-	if origin := n.getRecord().VersionClockOrigin; !origin.IsZero() {
-		return kv.Version(max(0, time.Since(origin).Microseconds()))
-	}
-	return 0
-}
+// This file is a survivor's part in a recovery.Plan: its survey, and its steps.
 
 // awaitResult returns what start passes to its callback, unless ctx ends first.
 func awaitResult[T any](ctx context.Context, start func(done func(T))) (result T, err error) {
@@ -74,100 +33,122 @@ func awaitResult[T any](ctx context.Context, start func(done func(T))) (result T
 	}
 }
 
-func (n *node) handleListSurvivors(ctx context.Context, span keys.Span) ([]control.ReplicaReport, error) {
-	reports, err := n.handleListReplicas(ctx, span)
-	if err != nil {
-		return nil, err
+func (n *node) handleSurvey(ctx context.Context, _ control.None) (recovery.NodeSurvey, error) {
+	record, store := n.getRecord(), n.getBackupStore()
+	state := clusterconfig.RecoveryKey.Get(record.Settings)
+	survey := recovery.NodeSurvey{
+		VersionClock: max(n.GetVersionClock(), n.estimateVersionClock()), AcceptsRanges: n.store.IsServing() && !record.IsDraining,
+		HasBackupStore: store != nil, LostNodeIDs: state.LostNodeIDs, FinishedVersion: state.FinishedVersion, Plan: record.RecoveryPlan,
 	}
-	ends, err := awaitResult(ctx, n.store.ListLogEnds)
-	for index, report := range reports {
-		end := ends[report.Descriptor.RangeID]
-		reports[index].LastLogTerm, reports[index].LastLogIndex = end.Term, end.Index
+	// handlePrepareRecovery reports a failure, if the plan needs this node.
+	earlierRecoveries, _ := n.listEarlierRecoveries(ctx)
+	for _, earlier := range earlierRecoveries {
+		survey.VersionClock = max(survey.VersionClock, extrapolateVersion(earlier, time.Now()))
 	}
-	return reports, err
-}
-
-func (n *node) handleRecover(ctx context.Context, request control.RecoveryRequest) ([]keys.Span, error) {
-	descriptor := request.Descriptor
-	for deadline := time.Now().Add(diskCheckTimeout); !n.store.IsServing(); {
-		if time.Now().After(deadline) {
-			return nil, fmt.Errorf("node %d has the most advanced replica, but its disk may be an old copy; "+
-				"start its peers, or follow the advice in its log", n.id)
-		} else if err := clock.SystemRuntime.Sleep(ctx, checkPollInterval); err != nil {
-			return nil, err
-		}
-	}
-	statuses, err := n.findDeletedDatabases(ctx, descriptor)
-	if errors.Is(err, backup.ErrUnknownStore) {
-		return nil, fmt.Errorf("node %d: %w", n.id, err)
-	} else if err != nil {
-		return nil, n.makeStoreError("read the tombstones of deleted databases", err)
-	}
-	isDeleted, err := selectOwnDeletions(statuses, n.getRecord().Identity.ClusterID)
-	if err != nil {
-		return nil, err
-	}
-	if err := n.markBackupGaps(ctx, request); err != nil {
-		return nil, err
-	}
-	versionClock, wallTime := n.estimateVersionClock(), time.Now()
-	if request.FollowsLostRecovery {
-		versionClock = max(versionClock, n.GetVersionClock()) + lostRecoveryVersionGap
-	}
-	makeCommand, err := n.prepareRecovery(ctx, descriptor.Span, concurrency.ForcedRecovery{
-		EstimatedVersionClock: versionClock, IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
-		IndexIDCounter: n.config.IndexIDCounter, WallTime: wallTime,
+	var copies []recovery.Copy
+	listError, err := awaitResult(ctx, func(done func(error)) {
+		n.store.VisitCopies(func(held recovery.Copy, state []byte) {
+			watermarks := mvcc.DecodeWatermarks(state)
+			held.Version = watermarks.GetMaxVersion()
+			copies = append(copies, held)
+		}, done)
 	})
 	if err != nil {
-		return nil, err
+		return survey, err
 	}
-	recovery := replica.Recovery{
-		Descriptor: descriptor, OtherDescriptors: request.OtherDescriptors, RoutedDescriptors: request.RoutedDescriptors,
-		AbsentNodeIDs: request.AbsentNodeIDs, WallTime: wallTime, MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan,
+	for _, held := range copies {
+		held.IsQuarantined = held.IsQuarantined || n.store.IsDamaged(held.Descriptor.Span)
+		survey.Copies = append(survey.Copies, held)
 	}
-	type result struct {
-		spans []keys.Span
-		err   error
-	}
-	recovered, err := awaitResult(ctx, func(done func(result)) {
-		n.store.RecoverRange(recovery, func(spans []keys.Span, err error) {
-			if err == nil && request.FollowsLostRecovery {
-				// The next ranges continue from the clock, which only a home range advances by itself.
-				n.server.ObserveVersionClock(versionClock)
-			}
-			done(result{spans, err})
-		})
-	})
-	return recovered.spans, errors.Join(err, recovered.err)
+	return survey, listError
 }
 
-// prepareRecovery chooses a version above those of the recoveries in the backup store, whose nodes may be lost, and adds this one to them.
-func (n *node) prepareRecovery(ctx context.Context, span keys.Span, recovery concurrency.ForcedRecovery) (replica.MakeRecoveryCommand, error) {
+// listEarlierRecoveries includes those whose survivors are lost.
+func (n *node) listEarlierRecoveries(ctx context.Context) ([]backup.RangeRecovery, error) {
 	store := n.getBackupStore()
 	if store == nil {
-		_, makeCommand, err := n.server.PrepareRecovery(recovery)
-		return makeCommand, err
+		return nil, nil
 	}
-	earlierRecoveries, err := store.ListRangeRecoveries(ctx)
+	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout/2)
+	defer cancel()
+	return store.ListRangeRecoveries(ctx)
+}
+
+func (n *node) handlePrepareRecovery(ctx context.Context, plan *recovery.Plan) (control.None, error) {
+	earlierRecoveries, err := n.listEarlierRecoveries(ctx)
+	switch {
+	case err != nil:
+		err = n.makeStoreError("list the earlier recoveries", err)
+	case slices.ContainsFunc(earlierRecoveries, func(earlier backup.RangeRecovery) bool { return earlier.Version >= plan.Version }):
+		err = fmt.Errorf("the backup store has a recovery above version %d; repeat the command", plan.Version)
+	case plan.Version > mvcc.MaxVersion/2:
+		err = fmt.Errorf("the recovery would continue at version %d, above the limit of %d; check the storage nodes' wall clocks", plan.Version, mvcc.MaxVersion/2)
+	default:
+		_, err = n.prepareSteps(ctx, plan.ListSteps(n.id))
+	}
+	return control.None{}, err
+}
+
+// prepareSteps has no effect. It returns the databases whose deletion the sources of steps have missed.
+func (n *node) prepareSteps(ctx context.Context, steps []recovery.Step) (map[concurrency.DatabaseKey]bool, error) {
+	if len(steps) > 0 && !n.store.IsServing() {
+		return nil, fmt.Errorf("node %d has the most advanced replica, but its disk may be an old copy; start its peers, or follow the advice in its log", n.id)
+	}
+	statuses := map[concurrency.DatabaseKey]backup.DeletionStatus{}
+	for _, step := range steps {
+		found, err := n.findDeletedDatabases(ctx, step.Span)
+		if errors.Is(err, backup.ErrUnknownStore) {
+			return nil, fmt.Errorf("node %d: %w", n.id, err)
+		} else if err != nil {
+			return nil, n.makeStoreError("read the tombstones of deleted databases", err)
+		}
+		maps.Copy(statuses, found)
+	}
+	return selectOwnDeletions(statuses, n.getRecord().Identity.ClusterID)
+}
+
+// handleApplyRecovery is idempotent.
+func (n *node) handleApplyRecovery(ctx context.Context, version kv.Version) (none control.None, _ error) {
+	plan := n.getRecord().RecoveryPlan
+	if plan == nil || plan.Version != version {
+		return none, fmt.Errorf("the recovery plan of version %d is not the current one of node %d", version, n.id)
+	}
+	steps := plan.ListSteps(n.id)
+	isDeleted, err := n.prepareSteps(ctx, steps)
 	if err != nil {
-		return nil, n.makeStoreError("list the earlier recoveries", err)
+		return none, err
 	}
-	for _, earlier := range earlierRecoveries {
-		recovery.EstimatedVersionClock = max(recovery.EstimatedVersionClock, extrapolateVersion(earlier, recovery.WallTime))
+	for _, step := range steps {
+		if err := n.recordStep(ctx, plan, step); err != nil {
+			return none, err
+		}
 	}
-	version, makeCommand, err := n.server.PrepareRecovery(recovery)
+	makeCommand := func(span keys.Span, state []byte) (*replica.Command, error) {
+		return n.server.MakeRecoveryCommand(concurrency.ForcedRecovery{
+			Version: plan.Version, WallTime: plan.GetStepTime(span), IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
+		}, span, state)
+	}
+	recoveryError, err := awaitResult(ctx, func(done func(error)) {
+		n.store.RecoverSpans(replica.Recovery{Plan: plan, MakeCommand: makeCommand, MeasureSpan: n.server.MeasureSpan}, done)
+	})
+	return none, errors.Join(err, recoveryError)
+}
+
+// recordStep keeps the backup from serving or collecting the commits that step loses.
+func (n *node) recordStep(ctx context.Context, plan *recovery.Plan, step recovery.Step) error {
+	store := n.getBackupStore()
+	if store == nil {
+		return nil
+	}
+	completeUntil, err := n.server.FindLastUploadStart(step.Span)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	completeUntil, err := n.server.FindLastUploadStart(span)
-	if err != nil {
-		return nil, err
-	}
-	record := backup.RangeRecovery{Version: version, Time: recovery.WallTime.UnixMicro(), CompleteUntil: completeUntil}
+	record := backup.RangeRecovery{Version: plan.Version, Time: plan.GetStepTime(step.Span).UnixMicro(), CompleteUntil: completeUntil}
 	if err := store.RecordRangeRecovery(ctx, record); err != nil {
-		return nil, n.makeStoreError("record the recovery", err)
+		return n.makeStoreError("record the recovery", err)
 	}
-	return makeCommand, nil
+	return nil
 }
 
 // extrapolateVersion returns the version clock that the node of an earlier recovery would have at wallTime, and at least its version.
@@ -188,96 +169,5 @@ func (n *node) getBackupStore() *backup.Store {
 
 func (n *node) makeStoreError(action string, cause error) error {
 	return fmt.Errorf("node %d cannot %s; repair its access to the backup store, or, if that store is lost, "+
-		"restart it without --backup-url, which returns the databases whose deletion it has missed; then repeat the command: %w", n.id, action, cause)
-}
-
-// selectOwnDeletions fails if only the operator can tell whether a tombstone is this cluster's.
-func selectOwnDeletions(statuses map[concurrency.DatabaseKey]backup.DeletionStatus, clusterID string) (map[concurrency.DatabaseKey]bool, error) {
-	isDeleted := map[concurrency.DatabaseKey]bool{}
-	var ambiguousNames []string
-	for database, status := range statuses {
-		isDeleted[database] = status == backup.DeletedByCluster
-		if status == backup.DeletedByUnknownCluster {
-			ambiguousNames = append(ambiguousNames, fmt.Sprintf("%s.%d", database.Name, database.ID))
-		}
-	}
-	if len(ambiguousNames) > 0 {
-		slices.Sort(ambiguousNames)
-		return nil, fmt.Errorf("the tombstones %v in deleted/ of the backup store name no cluster; rename each with the suffix .%s if this cluster "+
-			"has deleted that database, or with the suffix .unknown to keep it, and repeat the command", ambiguousNames, clusterID)
-	}
-	return isDeleted, nil
-}
-
-// findDeletedDatabases returns the databases of a local replica that have a tombstone in the backup store.
-func (n *node) findDeletedDatabases(ctx context.Context, descriptor *kv.RangeDescriptor) (map[concurrency.DatabaseKey]backup.DeletionStatus, error) {
-	store := n.getBackupStore()
-	if store == nil {
-		return nil, nil
-	}
-	storeIDs, err := collectRecoverable(ctx, n, descriptor.RangeID, keys.UsageSpace, concurrency.DecodeStoreID)
-	if err != nil {
-		return nil, err
-	}
-	delete(storeIDs, 0)
-	if err := store.RequireIdentity(ctx, slices.Collect(maps.Keys(storeIDs))); err != nil {
-		return nil, err
-	}
-	return n.findTombstones(ctx, store, descriptor.RangeID)
-}
-
-// findTombstones is findDeletedDatabases for a store that is known to be this cluster's.
-func (n *node) findTombstones(ctx context.Context, store *backup.Store, rangeID kv.RangeID) (map[concurrency.DatabaseKey]backup.DeletionStatus, error) {
-	candidates, err := collectRecoverable(ctx, n, rangeID, keys.HeaderSpace, concurrency.DecodeDatabaseKey)
-	if err != nil {
-		return nil, err
-	}
-	findLastUploadTime := sync.OnceValues(func() (int64, error) { return n.findLastUploadTime(ctx, rangeID) })
-	var mutex sync.Mutex
-	statuses := map[concurrency.DatabaseKey]backup.DeletionStatus{}
-	group, groupContext := errgroup.WithContext(ctx)
-	group.SetLimit(tombstoneReaderCount)
-	for database := range candidates {
-		group.Go(func() error {
-			status, err := store.LoadDeletionStatus(groupContext, database.Name, database.ID, findLastUploadTime)
-			mutex.Lock()
-			defer mutex.Unlock()
-			if status != backup.NotDeleted {
-				statuses[database] = status
-			}
-			return err
-		})
-	}
-	err = group.Wait()
-	return statuses, err
-}
-
-// findLastUploadTime returns the highest message.Extent.LastTime in a local replica.
-func (n *node) findLastUploadTime(ctx context.Context, rangeID kv.RangeID) (int64, error) {
-	var lastTime int64
-	scanError, err := awaitResult(ctx, func(done func(error)) {
-		n.store.VisitRecoverablePairs(rangeID, keys.ExtentSpace, func(_, value []byte) { lastTime = max(lastTime, concurrency.DecodeExtentTime(value)) }, done)
-	})
-	if err != nil {
-		return 0, err
-	}
-	return lastTime, scanError
-}
-
-// collectRecoverable returns the results of decode for what a recovery of a range can leave in space.
-func collectRecoverable[T comparable](
-	ctx context.Context, n *node, rangeID kv.RangeID, space keys.Space, decode func(prefix, value []byte) (T, error),
-) (map[T]bool, error) {
-	collected := map[T]bool{}
-	var decodeError error
-	scanError, err := awaitResult(ctx, func(done func(error)) {
-		n.store.VisitRecoverablePairs(rangeID, space, func(prefix, value []byte) {
-			decoded, err := decode(prefix, value)
-			collected[decoded], decodeError = true, errors.Join(decodeError, err)
-		}, done)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return collected, errors.Join(scanError, decodeError)
+		"restart it with --backup-url none, which returns the databases whose deletion it has missed; then repeat the command: %w", n.id, action, cause)
 }

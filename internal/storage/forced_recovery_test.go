@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/placement"
@@ -30,7 +31,7 @@ func TestRecoveryWaitsUntilStartingNodesHaveBeenFound(t *testing.T) {
 	c := startCluster(t, 1, "", placement.Config{RangesPerNode: -1})
 	endpoint := rpc.NewEndpoint(rpc.Config{})
 	defer endpoint.Close()
-	_, err := c.client.RecoverRange(harness.NewContext(t), 1)
+	_, err := c.client.StartRecovery(harness.NewContext(t), control.RecoveryOptions{RangeIDs: []kv.RangeID{1}})
 	require.ErrorContains(t, err, "a majority of the replicas of range 1 answers")
 	endpoint.SetIdentity(c.client.GetIdentity().ClusterID, 0)
 	report, err := control.GetReportProcedure.CallNode(harness.NewContext(t), endpoint, c.control.JoinAddresses[0], 0, control.None{})

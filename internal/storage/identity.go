@@ -45,8 +45,6 @@ type nodeRecord struct {
 	HasSavedDiskVersion bool `json:",omitempty"`
 	// RollbackTime is that of a start with Config.AcceptsOldDisk or after the rollback of an upgrade, until the backup has recorded it.
 	RollbackTime time.Time `json:",omitzero"`
-	// PendingGapNames holds the database of each running retryBackupGap, so a name can occur twice.
-	PendingGapNames []string `json:",omitempty"`
 	// StartCount is membership.Member.StartCount.
 	StartCount uint64
 	// VersionClockOrigin is the earliest wall time at which the version clock seems to have been zero.

@@ -31,12 +31,12 @@ func (t raftTransport) Send(to kv.NodeID, class replica.MessageClass, message []
 }
 
 // stallGuard redirects requests while a read of the disk hangs. Those that it has passed on before lose their connection
-// when the stall is noticed, so that their senders ask another replica.
+// when the stall is noticed, so that their senders ask another replica. It also redirects those that a recovery fences.
 type stallGuard struct{ node *node }
 
 // Handle implements kv.Handler.
 func (g stallGuard) Handle(clusterKey, request []byte, responder kv.Responder) {
-	if g.node.store.HasStalledRead() {
+	if g.node.store.HasStalledRead() || g.node.isFenced(clusterKey, request) {
 		responder.Redirect()
 	} else {
 		g.node.server.Handle(clusterKey, request, responder)

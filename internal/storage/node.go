@@ -65,7 +65,7 @@ func Run(ctx context.Context, config Config) error {
 		if errors.Is(err, replica.ErrRecoveredOldDisk) {
 			config.Logger.Warn("restarting to serve only the recovered ranges; empty the data directory once they have moved to other nodes", "error", err)
 			continue
-		} else if !errors.Is(err, replica.ErrStaleDisk) {
+		} else if !errors.Is(err, replica.ErrStaleDisk) && !errors.Is(err, rpc.ErrNodeLost) {
 			return err
 		}
 		path, renameError := setStoreAside(config.FS, config.DataDirectory)
@@ -98,6 +98,8 @@ type node struct {
 
 	// probedReplicas is the result of probeReplicas in the current obsoleteCheckInterval, or nil.
 	probedReplicas atomic.Pointer[replicaGenerations]
+	// fence is nil unless record has a RecoveryPlan.
+	fence atomic.Pointer[recoveryFence]
 
 	// These are set by startServing.
 	id               kv.NodeID
@@ -230,6 +232,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 
 	n.endpoint.Handle(rpc.MethodRaft, func(request rpc.Request) { n.store.Receive(request.GetSourceNodeID(), request.Payload) })
 	n.endpoint.HandleExit(n.store.ReportExit)
+	n.raiseFence(record.RecoveryPlan)
 	n.store.Start()
 	n.routeServer.Handle(rpc.MethodKV, stallGuard{n})
 	n.routeServer.Handle(rpc.MethodRangeControl, n.mux)
@@ -243,7 +246,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.background.Go(func() { n.removeObsoleteReplicas(ctx) })
 	n.background.Go(func() { n.drainReturnedNodes(ctx) })
 	n.startBackup(ctx)
-	n.resumeBackupGaps(record.PendingGapNames)
+	n.startRecovery(ctx)
 	n.metrics.setNode(n)
 
 	n.logger.Info("storage node is serving", "address", n.address, "failure_domain", n.config.FailureDomain)

@@ -1,7 +1,9 @@
 package storage
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -57,7 +59,19 @@ func (n *node) removeObsoleteReplicas(ctx context.Context) {
 				dueDescriptors = append(dueDescriptors, descriptor)
 			}
 		}
+		checkpoints, err := n.store.ListCheckpoints()
+		for _, checkpoint := range checkpoints {
+			dueDescriptors = append(dueDescriptors, checkpoint.Descriptor)
+		}
 		n.observeDescriptors(ctx, dueDescriptors)
+		for _, checkpoint := range checkpoints {
+			if !n.lacksMajority(checkpoint.Descriptor.Span, checkpoint.Descriptor.Generation) {
+				err = errors.Join(err, n.store.DeleteCheckpoint(checkpoint))
+			}
+		}
+		if err != nil {
+			n.logger.Warn("cannot delete the checkpoints of removed replicas", "error", err)
+		}
 	}
 }
 
@@ -86,14 +100,18 @@ func (n *node) lacksMajority(span keys.Span, obsoleteGeneration uint64) bool {
 	return len(span.Subtract(availableSpans)) > 0
 }
 
-// observeDescriptors makes one lookup for all of localDescriptors, which are in key order, because each lookup may wait for an
+// observeDescriptors makes one lookup for all of localDescriptors, because each lookup may wait for an
 // unreachable directory.
 func (n *node) observeDescriptors(ctx context.Context, localDescriptors []*kv.RangeDescriptor) {
 	if len(localDescriptors) == 0 {
 		return
 	}
+	span := localDescriptors[0].Span
+	for _, local := range localDescriptors {
+		span = encloseSpans(span, local.Span)
+	}
 	// Without a directory, the cached routes still name the nodes to probe.
-	_ = n.router.Refresh(ctx, keys.Span{Start: localDescriptors[0].Span.Start, End: localDescriptors[len(localDescriptors)-1].Span.End})
+	_ = n.router.Refresh(ctx, span)
 	var newerDescriptors []*kv.RangeDescriptor
 	for _, local := range localDescriptors {
 		for _, route := range n.router.ListRoutes(local.Span) {
@@ -110,14 +128,14 @@ func (n *node) observeDescriptors(ctx context.Context, localDescriptors []*kv.Ra
 	}
 }
 
-// probeReplicas makes one call to each live node of descriptors, which are in key order. It omits suspended replicas.
+// probeReplicas makes one call to each live node of descriptors. It omits suspended replicas.
 func (n *node) probeReplicas(ctx context.Context, descriptors []*kv.RangeDescriptor) replicaGenerations {
 	spans := map[kv.NodeID]keys.Span{}
 	for _, descriptor := range descriptors {
 		for _, member := range descriptor.Replicas {
 			span := descriptor.Span
 			if earlier, exists := spans[member.NodeID]; exists {
-				span.Start = earlier.Start
+				span = encloseSpans(span, earlier)
 			}
 			spans[member.NodeID] = span
 		}
@@ -146,4 +164,8 @@ func (n *node) probeReplicas(ctx context.Context, descriptors []*kv.RangeDescrip
 	}
 	calls.Wait()
 	return generations
+}
+
+func encloseSpans(a, b keys.Span) keys.Span {
+	return keys.Span{Start: slices.MinFunc([][]byte{a.Start, b.Start}, bytes.Compare), End: slices.MaxFunc([][]byte{a.End, b.End}, bytes.Compare)}
 }

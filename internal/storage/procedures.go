@@ -40,8 +40,6 @@ func (n *node) registerProcedures() {
 	saveInStoreProcedure.HandleNode(n.mux, n.handleSaveInStore)
 	control.SaveReplicaVersionsProcedure.HandleRange(n.mux, n.handleSaveReplicaVersions)
 	control.DrainProcedure.HandleNode(n.mux, n.handleDrain)
-	control.ListSurvivorsProcedure.HandleNode(n.mux, n.handleListSurvivors)
-	control.RecoverProcedure.HandleNode(n.mux, n.handleRecover)
 	control.CheckProcedure.HandleRange(n.mux, n.handleCheck)
 }
 
@@ -49,7 +47,7 @@ func (n *node) handleAllocateNodeID(ctx context.Context, _ control.None) (contro
 	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout)
 	defer cancel()
 	nodeID, err := n.allocator.allocateNodeID(ctx)
-	return control.NodeState{Identity: n.getRecord().Identity, NodeID: nodeID, Settings: n.settings.GetSettings()}, err
+	return control.NodeState{Identity: n.getRecord().Identity, NodeID: nodeID, RecoveryPlan: n.getRecord().RecoveryPlan, Settings: n.settings.GetSettings()}, err
 }
 
 func describeMember(member membership.Member) control.Node {

@@ -48,7 +48,7 @@ func (s *nodeSettings) ObserveSettings(settings clusterconfig.Settings) {
 func (n *node) loadSettings() error {
 	stored := n.getRecord().Settings
 	n.settings = &nodeSettings{Cache: clusterconfig.NewCache(stored), gossiped: make(chan clusterconfig.Settings, 1)}
-	return n.endpoint.RequireVersion(stored.GetVersions().Required)
+	return n.endpoint.ApplySettings(stored)
 }
 
 func (n *node) startSettings(ctx context.Context) {
@@ -63,7 +63,7 @@ func (n *node) mergeSettings(received clusterconfig.Settings) error {
 	if n.settings.GetSettings().Covers(received) {
 		return nil
 	}
-	if err := n.endpoint.RequireVersion(received.GetVersions().Required); err != nil {
+	if err := n.endpoint.ApplySettings(received); err != nil {
 		return err
 	}
 	if err := n.updateRecord(func(record *nodeRecord) error {

@@ -133,7 +133,7 @@ func (n *node) newStoreWitness(lifetime context.Context) *witness {
 func (n *node) listDeletedNames(ctx context.Context, store *backup.Store) (map[kv.RangeID]string, error) {
 	names := map[kv.RangeID]string{}
 	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
-		statuses, err := n.findTombstones(ctx, store, status.Descriptor.RangeID)
+		statuses, err := n.findTombstones(ctx, store, status.Descriptor.Span)
 		if err != nil {
 			return nil, err
 		}

@@ -8,12 +8,10 @@ import (
 	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/storage"
-	"github.com/baltra/baltradb/internal/storage/concurrency"
 )
 
 // Run is storage.Run for a cluster of SQL databases.
 func Run(ctx context.Context, config storage.Config) error {
-	config.IndexIDCounter = concurrency.CounterRecord{Key: catalog.CountersKey, Advance: catalog.SkipLostIndexIDs}
 	config.FilterDrops = catalog.SelectUnusedSpans
 	return storage.Run(ctx, config)
 }

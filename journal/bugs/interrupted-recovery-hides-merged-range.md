@@ -7,6 +7,6 @@ The same follows if the survivor lacks one part.
 
 **Cause,** by the code. The recovered left side supersedes the merged descriptor, so the other keys have no route. `collectRanges` asks only the nodes that routes name, and placement soon moves the first part off the survivor.
 
-**Open.** No fix was tried. Asking all storage nodes when the listing has a gap may suffice.
+**Fix.** The nodes store [one plan](../recovery-plan.md) for all keys, and finish it without the client.
 
-**Test.** The expected failure test/bugs/replication/interrupted_recovery_hides_merged_range.
+**Test.** test/bugs/replication/interrupted_recovery_hides_merged_range.

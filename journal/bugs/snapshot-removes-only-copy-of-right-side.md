@@ -14,6 +14,6 @@
 - The case kept the copy, but `range recover` still got 409: `chooseSurvivor` refuses a voter of a range that has a majority. That refusal is needed, because `recoverReplica` would drop the voter's log and
   write a tombstone for a replica that the left side still counts on.
 
-A fix must keep the right side's keys apart from the left side's replica, across restarts. That needs a new kind of stored state.
+**Fix.** The snapshot is installed at once, and the replaced keys stay in a checkpoint that [the recovery plan](../recovery-plan.md) can use.
 
-**Test.** The expected failure test/bugs/replication/snapshot_removes_only_copy_of_right_side.
+**Test.** test/bugs/replication/snapshot_removes_only_copy_of_right_side.

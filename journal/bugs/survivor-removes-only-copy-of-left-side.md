@@ -16,4 +16,4 @@ move takes no longer.
 its node votes. Neither was changed: each would trade this loss for another.
 
 **Tests.** `TestRoutedDescriptorKeepsTheOnlyCopyOfItsRange`, test/bugs/replication/survivor_removes_only_copy_of_left_side.
-The expected failure test/bugs/replication/replaced_member_removes_only_copy shows the first limit, which is open.
+[The recovery plan](../recovery-plan.md) later ended both limits; test/bugs/replication/replaced_member_removes_only_copy covers the first.

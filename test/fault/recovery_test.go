@@ -61,7 +61,7 @@ func TestRangesAreRecoveredFromOneReplica(t *testing.T) {
 	})
 	rangeIDs := listUnavailableRangeIDs(t, cluster)
 	require.Len(t, rangeIDs, 5)
-	_, err = cluster.Admin.RecoverRange(harness.NewContext(t), 1, adminapi.RecoverRequest{})
+	_, err = cluster.Admin.StartRecovery(harness.NewContext(t), adminapi.RecoverRequest{})
 	require.ErrorContains(t, err, "accept_data_loss is false")
 	output, err = cluster.RunCommand(t, slices.Concat([]string{"range", "recover", "--accept-data-loss"}, rangeIDs)...)
 	require.NoError(t, err, output)

@@ -101,10 +101,13 @@ func (c *cluster) recoverRanges() {
 		ranges, lastError := adminapi.Collect(c.client.Admin.ListRanges(ctx))
 		for _, listed := range ranges {
 			if listed.LeaderNodeID == 0 {
-				_, err := c.client.Admin.RecoverRange(ctx, listed.RangeID, adminapi.RecoverRequest{AcceptDataLoss: true})
+				_, err := c.client.Admin.StartRecovery(ctx, adminapi.RecoverRequest{AcceptDataLoss: true, RangeIDs: []uint64{listed.RangeID}})
 				c.logger.Info("requested a recovery", "range_id", listed.RangeID, "error", err)
 				lastError = cmp.Or(err, fmt.Errorf("range %d has no leader", listed.RangeID))
 			}
+		}
+		if status, err := c.client.Admin.GetRecovery(ctx); err == nil && !status.Finished {
+			return fmt.Errorf("the plan has not finished: %s", status.LastError)
 		}
 		return lastError
 	})

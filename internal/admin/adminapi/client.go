@@ -177,12 +177,6 @@ func (c *Client) DrainNode(ctx context.Context, nodeID uint64) error {
 	return err
 }
 
-// RecoverRange rebuilds a range that has lost its majority for good from one replica, and returns the resulting ranges.
-func (c *Client) RecoverRange(ctx context.Context, rangeID uint64, request RecoverRequest) ([]Range, error) {
-	page, err := call[RangePage](ctx, c, http.MethodPost, fmt.Sprintf("/v1/ranges/%d/recover", rangeID), request)
-	return page.Ranges, err
-}
-
 // CheckConsistency compares the replicas of every range.
 func (c *Client) CheckConsistency(ctx context.Context) (ConsistencyReport, error) {
 	return call[ConsistencyReport](ctx, c, http.MethodPost, "/v1/check-consistency", nil)

@@ -163,11 +163,6 @@ type TransferRequest struct {
 	NodeID uint64 `json:"node_id"`
 }
 
-// RecoverRequest confirms the recovery of a range from one replica.
-type RecoverRequest struct {
-	AcceptDataLoss bool `json:"accept_data_loss" doc:"Must be true. Commits that only the lost replicas had are lost."`
-}
-
 // Inconsistency is a difference between the replicas of a range.
 type Inconsistency struct {
 	RangeID uint64 `json:"range_id"`

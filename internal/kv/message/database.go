@@ -40,6 +40,10 @@ type Create struct {
 	Extents   []Extent
 	// IgnoresDeletedName passes over a Delete with IsAbsent.
 	IgnoresDeletedName bool
+	// RecoveryTime, in Unix microseconds, is set by a forced recovery. The creation then replaces the database of the name, and
+	// Header, Content and Snapshots are those of this cluster's backup at BackupCursor.
+	RecoveryTime int64
+	BackupCursor kv.Version
 }
 
 // GetType implements Body.
@@ -52,6 +56,8 @@ func (b *Create) codeFields(c *coder) {
 	codeRecords(c, 4, &b.Extents, codeExtent)
 	codeBool(c, 5, &b.IgnoresDeletedName)
 	codeInteger(c, 6, &b.Token)
+	codeInteger(c, 7, &b.RecoveryTime)
+	codeInteger(c, 8, &b.BackupCursor)
 }
 
 // Update replaces the settings by those in Header. An empty verifier or a negative number is unchanged.

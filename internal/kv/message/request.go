@@ -185,6 +185,8 @@ const (
 	FlagOperator
 	// FlagKeepsSchema lets a request that takes no lock read its snapshot under the schema of that time.
 	FlagKeepsSchema
+	// FlagRecovery passes the fence of an unfinished forced recovery.
+	FlagRecovery
 )
 
 // Request is any request. It is addressed to the home range if its cluster key is the database prefix.

@@ -18,12 +18,6 @@ func (t *tableEditor) addColumn(command *pg.AlterTableCmd) error {
 	if err := checkColumnNameUnused(t.table, definition.Colname); err != nil {
 		return t.skipDuplicate(command.MissingOk, err)
 	}
-	if t.Catalog.SkipLostColumnIDs(t.table) {
-		// The fields of a stored composite value have positions, and no IDs.
-		if err := t.checkRowTypeNotStored("add a column, after the recovery of a range, to", nil); err != nil {
-			return err
-		}
-	}
 	before := t.Catalog
 	constraints, err := t.defineColumn(definition)
 	if err != nil {

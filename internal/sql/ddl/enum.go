@@ -113,17 +113,16 @@ func (e *executor) addLabel(enum *catalog.Enum, statement *pg.AlterEnumStmt) (er
 			position++
 		}
 	}
-	offset := e.Catalog.GetSortOrderOffset()
-	label := types.EnumLabel{OID: e.editor.AllocateOIDs(enum.SchemaOID, 1), Name: statement.NewVal, SortOrder: 1 - offset}
+	label := types.EnumLabel{OID: e.editor.AllocateOIDs(enum.SchemaOID, 1), Name: statement.NewVal, SortOrder: 1}
 	switch {
 	case len(enum.Labels) == 0:
 	case position == 0:
-		label.SortOrder = enum.Labels[0].SortOrder - 1 - offset
+		label.SortOrder = enum.Labels[0].SortOrder - 1
 	case position == len(enum.Labels):
-		label.SortOrder = enum.Labels[position-1].SortOrder + 1 - offset
+		label.SortOrder = enum.Labels[position-1].SortOrder + 1
 	default:
 		lower, upper := enum.Labels[position-1], enum.Labels[position]
-		label.SortOrder = (lower.SortOrder+upper.SortOrder)/2 - offset*(upper.SortOrder-lower.SortOrder)
+		label.SortOrder = (lower.SortOrder + upper.SortOrder) / 2
 		if label.SortOrder <= lower.SortOrder || label.SortOrder >= upper.SortOrder {
 			return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, `no sort order is left between enum labels "%s" and "%s"`, lower.Name, upper.Name).MarkRestriction()
 		}

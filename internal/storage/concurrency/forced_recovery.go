@@ -3,7 +3,6 @@ package concurrency
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
 
@@ -11,6 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/recovery"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
@@ -19,13 +19,11 @@ import (
 // therefore issues none of their versions or IDs again, and invalidates what was derived from them.
 
 const (
-	// recoveryVersionGap, 4.8 hours of versions, covers the error of ForcedRecovery.EstimatedVersionClock.
-	recoveryVersionGap kv.Version = 1 << 34
 	// recoverySequenceGap exceeds the IDs that the lost replicas of the system range can have issued.
 	recoverySequenceGap = 1_000_000
 	// versionsPerID derives a lower bound on those IDs from a recovery's version. A survivor that has missed an earlier recovery
-	// exceeds its version by recoveryVersionGap, and so its IDs by more than recoverySequenceGap. The bound stays below 2^37.
-	versionsPerID = recoveryVersionGap >> 20
+	// exceeds its version by recovery.VersionGap, and so its IDs by more than recoverySequenceGap. The bound stays below 2^37.
+	versionsPerID = recovery.VersionGap >> 20
 )
 
 // DatabaseKey identifies one of the databases that have had a name.
@@ -52,44 +50,29 @@ func DecodeExtentTime(storedExtent []byte) int64 {
 	return message.ReadExtent(&decoder).LastTime
 }
 
-// ForcedRecovery is what a node knows about the lost replicas of a range.
+// ForcedRecovery describes the recovery of one range.
 type ForcedRecovery struct {
-	// EstimatedVersionClock is the version clock that they would have now.
-	EstimatedVersionClock kv.Version
+	// Version is the lowest at which the range continues.
+	Version kv.Version
 	// WallTime starts the backup's gap of each database without an unsaved change.
 	WallTime time.Time
-	// IsDeleted is set for the databases whose deletion only they had.
+	// IsDeleted is set for the databases whose deletion only the lost replicas had.
 	IsDeleted map[DatabaseKey]bool
 	// SystemSequenceIDs are the sequences of the system database, which may not exist yet.
 	SystemSequenceIDs []uint32
-	// IndexIDCounter is advanced in a database that continues in other ranges, which can hold the rows of lost indexes.
-	IndexIDCounter CounterRecord
 }
 
-// CounterRecord is a record of a database's catalog, whose format storage does not know. The zero value is none.
-type CounterRecord struct {
-	Key []byte
-	// Advance returns the record's value after a recovery. Its argument is empty if the record is absent.
-	Advance func(value []byte) ([]byte, error)
-}
-
-// PrepareRecovery returns the lowest version at which the range continues, and the argument of replica.Store.RecoverRange.
-func (s *Server) PrepareRecovery(recovery ForcedRecovery) (kv.Version, replica.MakeRecoveryCommand, error) {
-	version := max(s.history.Now(), recovery.EstimatedVersionClock) + recoveryVersionGap
-	if version > mvcc.MaxVersion/2 {
-		return 0, nil, fmt.Errorf("the recovery would continue at version %d, above the limit of %d; check this node's wall clock", version, mvcc.MaxVersion/2)
+// MakeRecoveryCommand implements replica.MakeRecoveryCommand.
+func (s *Server) MakeRecoveryCommand(forced ForcedRecovery, span keys.Span, state []byte) (*replica.Command, error) {
+	watermarks := mvcc.DecodeWatermarks(state)
+	rewriter := recoveryRewriter{ForcedRecovery: forced, server: s, version: max(forced.Version, watermarks.GetMaxVersion()+1)}
+	// Only a home range issues versions.
+	if !keys.IsInsideDatabase(span.Start) {
+		watermarks.Add(rewriter.version)
 	}
-	return version, func(span keys.Span, state []byte) (*replica.Command, error) {
-		watermarks := mvcc.DecodeWatermarks(state)
-		rewriter := recoveryRewriter{ForcedRecovery: recovery, server: s, version: max(version, watermarks.GetMaxVersion()+recoveryVersionGap)}
-		// Only a home range issues versions.
-		if !keys.IsInsideDatabase(span.Start) {
-			watermarks.Add(rewriter.version)
-		}
-		err := rewriter.rewriteSpan(span)
-		rewriter.command.Batch, rewriter.command.State = rewriter.writer.CopyBatch(), watermarks.Encode()
-		return &rewriter.command, err
-	}, nil
+	err := rewriter.rewriteSpan(span)
+	rewriter.command.Batch, rewriter.command.State = rewriter.writer.CopyBatch(), watermarks.Encode()
+	return &rewriter.command, err
 }
 
 // FindLastUploadStart returns the latest wall time in the extent indexes of a local replica's span, in Unix microseconds. An extent
@@ -129,10 +112,7 @@ func (r *recoveryRewriter) rewriteSpan(span keys.Span) error {
 			r.deleteDatabase(prefix, header)
 			return true, nil
 		}
-		if counter := r.IndexIDCounter; counter.Key != nil && bytes.HasPrefix(span.End, prefix) {
-			err = r.updateRecord(prefix, header.Incarnation, counter.Key, counter.Advance)
-		}
-		return true, cmp.Or(err, r.invalidateDatabase(prefix, header))
+		return true, r.invalidateDatabase(prefix, header)
 	})
 }
 
@@ -189,7 +169,35 @@ func (r *recoveryRewriter) deleteDatabase(prefix []byte, header kv.Header) {
 	r.command.DatabaseCountDelta--
 }
 
-// markBackupGap serves the home range of a database that is about to lose commits in another range.
+// recreateDatabase serves a message.Create with a RecoveryTime. The database continues its chain of extents with a base image.
+func (a *attempt) recreateDatabase(create *message.Create) error {
+	if err := cmp.Or(a.checkNotDeleted(create), a.checkContent(&create.Content), a.deleteAllSnapshots()); err != nil {
+		return err
+	}
+	// Without a header, other ranges may still hold rows of the saved incarnation.
+	pending, replacedIncarnation := &proposal{sizeDelta: headerSize, databaseCountDelta: 1}, create.Header.Incarnation
+	if a.header != nil {
+		pending, replacedIncarnation = new(proposal), a.header.Incarnation
+	}
+	return a.proposeHeader(pending, func(version kv.Version) *kv.Header {
+		header := create.Header
+		header.FirstIncarnation, header.RecoveryVersion = cmp.Or(header.FirstIncarnation, header.Incarnation), version
+		header.Incarnation, header.SchemaVersion = a.writeContentLocked(pending, &create.Content, version), version
+		a.reclaimIncarnation(pending, replacedIncarnation, version)
+		for _, snapshot := range create.Snapshots {
+			a.writeSnapshot(pending, snapshot)
+		}
+		a.setBackupStateLocked(pending, message.BackupState{
+			Cursor: create.BackupCursor, StoreID: a.view.backup.StoreID, HasGap: true, PendingVersion: version, PendingTime: create.RecoveryTime,
+		})
+		a.view.reportChangeWhenApplied(pending, create.RecoveryTime)
+		a.view.gapVersion, a.tenant.sequences = version, nil
+		raiseBound(&a.view.leader.gapVersion, version)
+		return &header
+	})
+}
+
+// markBackupGap serves the home range of a database whose backup may have commits that the database lacks.
 func (a *attempt) markBackupGap(*message.MarkBackupGap) error {
 	if a.header == nil {
 		return nil

@@ -60,7 +60,9 @@ func (a *attempt) openDatabase(open *message.Open) error {
 }
 
 func (a *attempt) createDatabase(create *message.Create) error {
-	if a.header != nil {
+	if create.RecoveryTime != 0 {
+		return a.recreateDatabase(create)
+	} else if a.header != nil {
 		return message.StatusExists
 	} else if err := a.checkNotDeleted(create); err != nil {
 		return err

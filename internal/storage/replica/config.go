@@ -44,7 +44,7 @@ type Config struct {
 	// AwaitsWitnesses keeps a starting store out of replication until FinishWitnessCheck.
 	AwaitsWitnesses bool
 	// AcceptsOldDisk spares a copied log the wait for its peers. A disk that is known to be old then
-	// takes part in no range but those that RecoverRange rebuilds from it.
+	// takes part in no range but those that RecoverSpans rebuilds from it.
 	AcceptsOldDisk bool
 
 	// LogSegmentBytes is the size of one log file. It defaults to 32 MiB.

@@ -6,6 +6,7 @@ import (
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/recovery"
 )
 
 // ObserveDescriptor removes the local replicas that descriptor proves obsolete. Any node may have reported it.
@@ -40,13 +41,17 @@ func (s *Store) removeUnlessNeeded(r *replica, newer *kv.RangeDescriptor, tombst
 		if r.descriptor.Span.Contains(startKey) && s.isNeededForRecovery(r, startKey, isReplaced) {
 			s.retainReplica(r, tombstone)
 			return
+		} else if !s.checkError(s.saveIfNeeded(r, startKey)) {
+			return
 		}
 	}
 	s.checkError(s.destroyReplica(r, tombstone))
 }
 
 // hasRecoveryBetween compares two generations or replica IDs. The lost members can have advanced the older one beyond the survivor's.
-func hasRecoveryBetween[T ~uint64](older, newer T) bool { return newer > older+RecoveryGap/2 }
+func hasRecoveryBetween[T ~uint64](older, newer T) bool {
+	return newer > older+recovery.GenerationGap/2
+}
 
 // isNeededForRecovery reports whether an obsolete, initialized replica may have the only copy of one of its keys from startKey on, and
 // serves nothing. Only the members that a forced recovery has replaced can still form a quorum.
@@ -55,6 +60,13 @@ func (s *Store) isNeededForRecovery(r *replica, startKey []byte, isReplacedByRec
 		return false
 	}
 	return s.config.LacksMajority(keys.Span{Start: startKey, End: r.descriptor.Span.End}, r.descriptor.Generation)
+}
+
+// saveIfNeeded precedes the removal of a replica that cannot be retained.
+func (s *Store) saveIfNeeded(r *replica, startKey []byte) error {
+	s.awaitBulkWrite()
+	s.commitBatch()
+	return s.createCheckpoint(s.planCheckpoint(r, startKey))
 }
 
 func (s *Store) retainReplica(r *replica, tombstone kv.ReplicaID) {
@@ -68,7 +80,7 @@ func (s *Store) retainReplica(r *replica, tombstone kv.ReplicaID) {
 func (s *Store) removeRetainedReplicas(descriptor *kv.RangeDescriptor) {
 	member, _ := descriptor.FindReplica(s.config.NodeID)
 	for _, r := range s.directory.listOverlapping(descriptor.Span) {
-		if r.pendingTombstone != 0 && !member.IsLearner && !s.mayBeAbsorbed(r) {
+		if r.pendingTombstone != 0 && !member.IsLearner && !s.mayBeAbsorbed(r) && s.checkError(s.saveIfNeeded(r, r.descriptor.Span.Start)) {
 			s.checkError(s.destroyReplica(r, r.pendingTombstone))
 		}
 	}

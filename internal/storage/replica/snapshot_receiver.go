@@ -223,8 +223,13 @@ func (s *Store) startInstallation(incoming *incomingSnapshot) {
 		s.suspendReplica(plan.absorbed)
 		writes = append(writes, listTombstoneWrites(plan.absorbed.rangeID, mergedTombstone)...)
 	}
+	// A snapshot from after a split also deletes the keys of the right sides.
+	s.commitBatch()
+	checkpoint := s.planCheckpoint(plan.replica, incoming.state.descriptor.Span.End)
 	s.readInBackground(func() error {
-		if err := incoming.data.install(writes); err != nil {
+		if err := s.createCheckpoint(checkpoint); err != nil {
+			return err
+		} else if err := incoming.data.install(writes); err != nil {
 			return fmt.Errorf("install a snapshot of range %d: %w", plan.replica.rangeID, err)
 		}
 		return nil

@@ -15,6 +15,8 @@ import (
 
 // The store's engine keys are 'a', one of these kinds, and a range ID.
 const (
+	checkpointKind = 'c' // A Checkpoint in JSON, under its name instead of a range ID.
+	recoveredKind  = 'r' // recoveryProgress in JSON, under range ID zero.
 	structureKind  = 'd' // rangeStructure.
 	epochKind      = 'e' // The recovery epoch, unless it is zero.
 	progressKind   = 'p' // rangeProgress.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/recovery"
 	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
@@ -235,11 +236,8 @@ func TestForcedRecoveryRefusesAQuarantinedReplica(t *testing.T) {
 	c.nodes[0].crash()
 	c.nodes[1].crash()
 	c.runFor(5 * time.Second)
-	status, _ := c.nodes[2].store.FindRange(makeCounterKey(0))
-	var result error
-	c.nodes[2].store.RecoverRange(replica.Recovery{Descriptor: status.Descriptor}, func(_ []keys.Span, err error) { result = err })
-	c.runFor(time.Second)
-	require.ErrorContains(t, result, "corrupt")
+	_, err := recovery.MakePlan(c.surveyNodes(3))
+	require.ErrorContains(t, err, "no replica of key")
 }
 
 // blockSpanCopies makes every repair use a quarantine and a snapshot, until removeFaults.

@@ -36,17 +36,15 @@ func TestRecoveredRightSideOfAMergeAcceptsNewReplicas(t *testing.T) {
 			c.nodes[3].crash()
 			survivor.start()
 			c.runFor(3 * time.Second)
-			recovery := replica.Recovery{AbsentNodeIDs: []kv.NodeID{1, 2}}
+			survey := c.surveyNodes(1, 2, 3)
 			if isRouted {
-				recovery.RoutedDescriptors = []*kv.RangeDescriptor{merged.Descriptor}
+				survey.Routes = []*kv.RangeDescriptor{merged.Descriptor}
 			} else {
 				survivor.store.ObserveDescriptor(merged.Descriptor)
 			}
 			// The recovery starts a new Raft group, which repeats the terms that node 3 has missed.
 			clear(c.elections)
-			for _, recovery.Descriptor = range []*kv.RangeDescriptor{left.Descriptor, right.Descriptor} {
-				c.recoverReplica(survivor, recovery)
-			}
+			c.applyPlan(survivor, c.makePlan(survey))
 			survivor.crash()
 			survivor.start()
 			for _, key := range [][]byte{leftKey, rightKey} {

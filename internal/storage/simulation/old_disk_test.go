@@ -234,7 +234,7 @@ func (c oldDiskCluster) forceRecovery() {
 	c.t.Helper()
 	status, _ := c.restored.store.GetRange(1)
 	deadline := c.now + 5*time.Second
-	c.recoverReplica(c.restored, replica.Recovery{Descriptor: status.Descriptor, WallTime: c.wallTime})
+	c.recoverReplica(c.restored, replicaRecovery{Descriptor: status.Descriptor, WallTime: c.wallTime})
 	c.waitUntil(deadline-c.now, "the range is served", func() bool { return c.restored.findLeadership(0) != nil })
 }
 

@@ -130,7 +130,7 @@ func TestRecoveryOutranksALostRecoveryOfManyRanges(t *testing.T) {
 	c.isolate(c.intact)
 	c.runFor(3 * time.Second)
 	for _, status := range c.restored.store.ListRanges(keys.ClusterSpan) {
-		c.recoverReplica(c.restored, replica.Recovery{Descriptor: status.Descriptor, WallTime: c.wallTime})
+		c.recoverReplica(c.restored, replicaRecovery{Descriptor: status.Descriptor, WallTime: c.wallTime})
 	}
 	c.healPartitions()
 	c.runFor(3 * time.Second)

@@ -15,10 +15,10 @@ import (
 func TestRecoverySupersedesAnEarlierOneFromANewerReplica(t *testing.T) {
 	for rebuiltIndex := range 2 {
 		c, unsplit, rebuilt := newUnsplitCluster(t, rebuiltIndex)
-		c.recoverReplica(c.nodes[3], replica.Recovery{Descriptor: rebuilt})
+		c.recoverReplica(c.nodes[3], replicaRecovery{Descriptor: rebuilt})
 		lost := c.nodes[3].store.ListRanges(keys.ClusterSpan)[0].Descriptor
 		c.nodes[3].crash()
-		c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit, RoutedDescriptors: []*kv.RangeDescriptor{lost}})
+		c.recoverReplica(c.nodes[2], replicaRecovery{Descriptor: unsplit, RoutedDescriptors: []*kv.RangeDescriptor{lost}})
 		c.nodes[2].store.ObserveDescriptor(lost)
 		c.runFor(time.Second)
 		status, exists := c.nodes[2].store.FindRange(lost.Span.Start)
@@ -30,7 +30,6 @@ func TestRecoverySupersedesAnEarlierOneFromANewerReplica(t *testing.T) {
 
 func TestSurvivorThatMissedAMoveIsRecoveredBesideTheFormerMember(t *testing.T) {
 	c := newQuiescentCluster(t, 4, 1)
-	stale, _ := c.nodes[2].store.GetRange(1)
 	c.nodes[2].crash()
 	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 4))
 	c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, 4))
@@ -40,11 +39,7 @@ func TestSurvivorThatMissedAMoveIsRecoveredBesideTheFormerMember(t *testing.T) {
 	c.nodes[3].crash()
 	c.nodes[2].start()
 	c.runFor(3 * time.Second)
-	var refusal error
-	c.nodes[2].store.RecoverRange(replica.Recovery{Descriptor: stale.Descriptor}, func(_ []keys.Span, err error) { refusal = err })
-	c.runFor(time.Second)
-	require.ErrorContains(t, refusal, "reaches a majority")
-	c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: stale.Descriptor, AbsentNodeIDs: []kv.NodeID{2}})
+	c.applyPlan(c.nodes[2], c.makePlan(c.surveyNodes(2, 3)))
 	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 2))
 	c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, 2))
 	c.completeIncrement(0)

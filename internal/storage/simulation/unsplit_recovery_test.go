@@ -6,36 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
-
-// recoverReplica supplies the functions of recovery, and returns the recovered spans.
-func (c *counterCluster) recoverReplica(n *node, recovery replica.Recovery) (recovered []keys.Span) {
-	c.t.Helper()
-	recovery.MakeCommand = func(_ keys.Span, state []byte) (*replica.Command, error) {
-		return &replica.Command{Batch: new(pebble.Batch).Repr(), State: state}, nil
-	}
-	recovery.MeasureSpan = func(span keys.Span) (size int64, _ error) {
-		for index := range counterCount {
-			if span.Contains(makeCounterKey(index)) {
-				size += int64(n.readCounter(index))
-			}
-		}
-		return size, nil
-	}
-	isDone := false
-	n.store.RecoverRange(recovery, func(spans []keys.Span, err error) {
-		require.NoError(c.t, err)
-		recovered, isDone = spans, true
-	})
-	c.waitUntil(time.Second, "the recovery has ended", func() bool { return isDone })
-	return recovered
-}
 
 // newUnsplitCluster has split range 1 into quarters while node 3 was down. Node 4 has replaced it in the quarter with rebuiltIndex,
 // and nodes 1 and 2 are lost. Only that quarter has later writes.
@@ -62,7 +38,7 @@ func newUnsplitCluster(t *testing.T, rebuiltIndex int) (c *counterCluster, unspl
 func TestRecoveryOfAnUnsplitReplicaSparesNewerSurvivors(t *testing.T) {
 	for rebuiltIndex, expectedSpanCount := range []int{1, 2, 2, 1} {
 		c, unsplit, rebuilt := newUnsplitCluster(t, rebuiltIndex)
-		spans := c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit, OtherDescriptors: []*kv.RangeDescriptor{rebuilt}})
+		spans := c.recoverReplica(c.nodes[2], replicaRecovery{Descriptor: unsplit, OtherDescriptors: []*kv.RangeDescriptor{rebuilt}})
 		require.Len(t, spans, expectedSpanCount)
 		c.nodes[2].crash()
 		c.nodes[2].start()
@@ -75,7 +51,7 @@ func TestRecoveryOfAnUnsplitReplicaSparesNewerSurvivors(t *testing.T) {
 		require.EqualValues(t, counterCount*3/4, databaseCount)
 		require.EqualValues(t, counterCount*3/4+min(rebuiltIndex, 1), sizeBytes)
 		c.runFor(3 * time.Second)
-		c.recoverReplica(c.nodes[3], replica.Recovery{Descriptor: rebuilt})
+		c.recoverReplica(c.nodes[3], replicaRecovery{Descriptor: rebuilt})
 		c.runFor(time.Second)
 		// The lost nodes return in turn, and two recovered ranges get a second replica.
 		for _, lost := range c.nodes[:2] {
@@ -154,7 +130,7 @@ func TestRemovedReplicaKeepsTheOnlyCopyOfARightSide(t *testing.T) {
 	unsplit, exists := c.nodes[2].store.FindRange(rightKey)
 	require.True(t, exists)
 	require.True(t, unsplit.IsRetained)
-	c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left, middle.Descriptor}})
+	c.recoverReplica(c.nodes[2], replicaRecovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left, middle.Descriptor}})
 	require.EqualValues(t, 2, c.completeIncrement(counterCount-1).readCounter(counterCount-1))
 	c.waitUntil(5*time.Second, "the learner has the left side", func() bool { return c.nodes[2].readCounter(0) > 0 })
 }
@@ -180,7 +156,7 @@ func TestRecoveredRangeHoldsWholeDatabasesOrPartOfOne(t *testing.T) {
 	c, unsplit, _ := newUnsplitCluster(t, 1)
 	database := keys.MakePrefixSpan(keys.MakeDatabasePrefix([]byte("key"), "app"))
 	inner := keys.MakePrefixSpan(keys.AppendIncarnation(database.Start[:len(database.Start):len(database.Start)], 7))
-	spans := c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit, OtherDescriptors: []*kv.RangeDescriptor{
+	spans := c.recoverReplica(c.nodes[2], replicaRecovery{Descriptor: unsplit, OtherDescriptors: []*kv.RangeDescriptor{
 		{RangeID: 8, Generation: unsplit.Generation + 1, Span: inner},
 		{RangeID: 9, Generation: unsplit.Generation - 1, Span: keys.ClusterSpan},
 	}})
@@ -199,7 +175,7 @@ func TestMessageToALearnerKeepsTheOnlyCopyOfARightSide(t *testing.T) {
 	c.runFor(3 * time.Second)
 	unsplit, exists := c.nodes[2].store.FindRange(rightKey)
 	require.True(t, exists)
-	c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left}})
+	c.recoverReplica(c.nodes[2], replicaRecovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left}})
 	require.EqualValues(t, 2, c.completeIncrement(counterCount-1).readCounter(counterCount-1))
 	c.waitUntil(5*time.Second, "the learner has the left side", func() bool { return c.nodes[2].readCounter(0) > 0 })
 }
@@ -230,7 +206,7 @@ func TestRunningFormerMembersKeepTheOnlyCopyOfARightSide(t *testing.T) {
 		unsplit, exists := c.nodes[2].store.FindRange(rightKey)
 		require.True(t, exists, "addsLearner is %v", addsLearner)
 		_, left := c.waitForLeader(leftKey)
-		c.recoverReplica(c.nodes[2], replica.Recovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left.Descriptor}})
+		c.recoverReplica(c.nodes[2], replicaRecovery{Descriptor: unsplit.Descriptor, OtherDescriptors: []*kv.RangeDescriptor{left.Descriptor}})
 		require.EqualValues(t, 2, c.completeIncrement(counterCount-1).readCounter(counterCount-1))
 		c.completeIncrement(0)
 	}
@@ -243,7 +219,7 @@ func TestRoutedDescriptorKeepsTheOnlyCopyOfItsRange(t *testing.T) {
 			c := newQuiescentCluster(t, 5, 1)
 			expectedCount := c.nodes[2].readCounter(0) + 1
 			c.nodes[2].crash()
-			var recovery replica.Recovery
+			var recovery replicaRecovery
 			if isSplit {
 				c.completeOperation(rightKey, c.splitAt(rightKey))
 				c.completeOperation(rightKey, bindNode((*replica.Store).RemoveReplica, 3))

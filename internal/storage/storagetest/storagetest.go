@@ -20,6 +20,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/recovery"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
@@ -216,7 +217,7 @@ func (c *Cluster) SaveReplicas() (recoverRanges func()) {
 	require.NoError(c.t, iterator.Close())
 	return func() {
 		require.NoError(c.t, batch.Commit(pebble.NoSync))
-		c.generation += replica.RecoveryGap
+		c.generation += recovery.GenerationGap
 		c.Restart()
 	}
 }

@@ -1,0 +1,193 @@
+package storage
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/recovery"
+)
+
+// A recovery.Plan takes effect when its coordinator stores it. The coordinator then repeats these idempotent phases, also after a
+// restart, until all succeed or a later plan supersedes it:
+//
+//  1. Every survivor stores the plan, refuses the lost nodes, and fences the affected databases.
+//  2. The nodes with steps apply them.
+//  3. The coordinator restores databases from the backup, and stores its report.
+//  4. The cluster's settings end the fence.
+
+const recoveryRetryDelay = time.Second
+
+// recoveryStatusKey holds the recovery.Status of the last plan whose third phase this node has completed.
+var recoveryStatusKey = []byte("brecovery")
+
+// recoveryFence holds recovery.Plan.ListFencedSpans of the unfinished plan with version.
+type recoveryFence struct {
+	version kv.Version
+	spans   []keys.Span
+	// lastError is recovery.Status.LastError.
+	lastError atomic.Value
+}
+
+func (n *node) startRecovery(ctx context.Context) {
+	control.SurveyProcedure.HandleNode(n.mux, n.handleSurvey)
+	control.PrepareRecoveryProcedure.HandleNode(n.mux, n.handlePrepareRecovery)
+	control.StoreRecoveryProcedure.HandleNode(n.mux, n.handleStoreRecovery)
+	control.ApplyRecoveryProcedure.HandleNode(n.mux, n.handleApplyRecovery)
+	control.GetRecoveryProcedure.HandleNode(n.mux, n.handleGetRecovery)
+	findLeaderProcedure.HandleRange(n.mux, n.handleFindLeader)
+	n.background.Go(func() { n.followRecoveryState(ctx) })
+}
+
+// raiseFence does nothing if plan is nil. The version clock makes every later incarnation at least plan.Version.
+func (n *node) raiseFence(plan *recovery.Plan) {
+	if fence := n.fence.Load(); plan != nil && (fence == nil || fence.version < plan.Version) {
+		n.fence.Store(&recoveryFence{version: plan.Version, spans: plan.ListFencedSpans()})
+		n.server.ObserveVersionClock(plan.Version)
+	}
+}
+
+// isFenced reports whether an encoded message.Request must wait for the end of a plan.
+func (n *node) isFenced(clusterKey, encoded []byte) bool {
+	fence := n.fence.Load()
+	if fence == nil {
+		return false
+	}
+	index, isStart := slices.BinarySearchFunc(fence.spans, clusterKey, func(span keys.Span, key []byte) int { return bytes.Compare(span.Start, key) })
+	if !isStart && (index == 0 || !fence.spans[index-1].Contains(clusterKey)) {
+		return false
+	}
+	var request message.Request
+	return request.Decode(encoded) != nil || request.Flags&message.FlagRecovery == 0
+}
+
+func (n *node) handleStoreRecovery(_ context.Context, plan *recovery.Plan) (control.None, error) {
+	var settings clusterconfig.Settings
+	if err := n.updateRecord(func(record *nodeRecord) error {
+		state := clusterconfig.RecoveryKey.Get(record.Settings)
+		if plan.Version < state.Version {
+			return fmt.Errorf("node %d knows a recovery plan above version %d", n.id, plan.Version)
+		} else if plan.Version > state.FinishedVersion {
+			state.Version, state.LostNodeIDs = plan.Version, plan.LostNodeIDs
+			record.RecoveryPlan, record.Settings = plan, record.Settings.Merge(state.MakeSettings())
+			n.raiseFence(plan)
+		}
+		settings = record.Settings
+		return nil
+	}); err != nil {
+		return control.None{}, err
+	}
+	n.settings.Merge(settings)
+	return control.None{}, n.endpoint.ApplySettings(settings)
+}
+
+// followRecoveryState retires the lost nodes, ends the fence of a finished plan, and drives the plan that this node coordinates.
+func (n *node) followRecoveryState(ctx context.Context) {
+	var drivenVersion kv.Version
+	stopDriving := func() {}
+	for {
+		settings, changed := n.settings.WatchSettings()
+		state, plan := clusterconfig.RecoveryKey.Get(settings), n.getRecord().RecoveryPlan
+		for _, nodeID := range state.LostNodeIDs {
+			n.controller.Retire(nodeID)
+		}
+		if state.Version != drivenVersion {
+			stopDriving()
+		}
+		switch {
+		case plan == nil:
+		case plan.Version <= state.FinishedVersion:
+			n.dropPlan(plan.Version)
+		case plan.CoordinatorID == n.id && plan.Version == state.Version && plan.Version != drivenVersion:
+			drivenVersion, stopDriving = plan.Version, n.startDriving(ctx, plan)
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-changed:
+		}
+	}
+}
+
+func (n *node) dropPlan(version kv.Version) {
+	if err := n.updateRecord(func(record *nodeRecord) error {
+		if record.RecoveryPlan.Version == version {
+			record.RecoveryPlan = nil
+			n.fence.Store(nil)
+		}
+		return nil
+	}); err != nil {
+		n.logger.Error("cannot delete the finished recovery plan", "error", err)
+	}
+}
+
+func (n *node) startDriving(ctx context.Context, plan *recovery.Plan) context.CancelFunc {
+	ctx, cancel := context.WithCancel(ctx)
+	fence := n.fence.Load()
+	n.logger.Warn("coordinating a recovery", "version", plan.Version, "lost_node_ids", plan.LostNodeIDs, "step_count", len(plan.Steps))
+	n.background.Go(func() {
+		for {
+			err := n.drivePlan(ctx, plan)
+			if err == nil || clock.SystemRuntime.Sleep(ctx, recoveryRetryDelay) != nil {
+				return
+			}
+			fence.lastError.Store(err.Error())
+			n.logger.Warn("repeating a phase of the recovery", "version", plan.Version, "error", err)
+		}
+	})
+	return cancel
+}
+
+func (n *node) drivePlan(ctx context.Context, plan *recovery.Plan) error {
+	members, _ := n.handleListMembers(ctx, control.None{})
+	status, err := n.loadRecoveryStatus()
+	if err != nil {
+		return err
+	}
+	// Once the report is stored, a node may have ended its fence, and no restore may be repeated.
+	if status.Plan == nil || status.Plan.Version != plan.Version {
+		if err := control.CallEachNode(ctx, n.endpoint, members, plan.SurvivorIDs, control.StoreRecoveryProcedure, plan); err != nil {
+			return err
+		} else if err := control.CallEachNode(ctx, n.endpoint, members, plan.ListActiveNodes(), control.ApplyRecoveryProcedure, plan.Version); err != nil {
+			return err
+		}
+		report, err := n.restoreDatabases(ctx, plan)
+		if err != nil {
+			return err
+		}
+		encoded, err := json.Marshal(recovery.Status{Plan: plan, Report: report})
+		if err != nil {
+			return err
+		} else if err := n.engine.SetDurably(recoveryStatusKey, encoded); err != nil {
+			return err
+		}
+	}
+	return n.publishSettings(ctx, clusterconfig.RecoveryState{Version: plan.Version, FinishedVersion: plan.Version, LostNodeIDs: plan.LostNodeIDs}.MakeSettings())
+}
+
+func (n *node) loadRecoveryStatus() (status recovery.Status, _ error) {
+	encoded, err := n.engine.Get(recoveryStatusKey)
+	if encoded != nil {
+		err = errors.Join(err, json.Unmarshal(encoded, &status))
+	}
+	return status, err
+}
+
+func (n *node) handleGetRecovery(context.Context, control.None) (recovery.Status, error) {
+	if plan, fence := n.getRecord().RecoveryPlan, n.fence.Load(); plan != nil && fence != nil && plan.CoordinatorID == n.id {
+		lastError, _ := fence.lastError.Load().(string)
+		return recovery.Status{Plan: plan, LastError: lastError}, nil
+	}
+	return n.loadRecoveryStatus()
+}

@@ -1,0 +1,134 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/recovery"
+)
+
+// Checkpoint describes a Pebble checkpoint with the keys of a replica that a snapshot has replaced while they might have had no
+// other copy. It consists of hard links, so it does not delay the snapshot. It has no vote, and only RecoverSpans reads it.
+type Checkpoint struct {
+	recovery.Copy
+	Name             string
+	ApplicationState []byte
+}
+
+var checkpointPrefix = []byte{'a', checkpointKind}
+
+func (c *Checkpoint) makeKey() []byte { return fmt.Appendf(nil, "%s%s", checkpointPrefix, c.Name) }
+
+// getCheckpointPaths also returns a path that the next start deletes.
+func (s *Store) getCheckpointPaths(checkpoint *Checkpoint) (path, temporaryPath string) {
+	fs := s.config.Engine.FS
+	return fs.PathJoin(s.config.Engine.Directory, checkpoint.Name), fs.PathJoin(s.getSnapshotDirectory(), checkpoint.Name)
+}
+
+// planCheckpoint returns nil unless r may have the only copy of a key from startKey on.
+func (s *Store) planCheckpoint(r *replica, startKey []byte) *Checkpoint {
+	if !r.isInitialized() || r.isQuarantined || !r.descriptor.Span.Contains(startKey) || !s.isNeededForRecovery(r, startKey, false) {
+		return nil
+	}
+	return &Checkpoint{
+		Copy: recovery.Copy{Descriptor: r.descriptor, IsCheckpoint: true, LastLogTerm: r.appliedTerm, LastLogIndex: r.appliedIndex},
+		Name: fmt.Sprintf("checkpoint-%d-%d-%d", r.rangeID, r.id, r.appliedIndex), ApplicationState: r.applicationState,
+	}
+}
+
+// createCheckpoint does nothing if checkpoint is nil.
+func (s *Store) createCheckpoint(checkpoint *Checkpoint) error {
+	if checkpoint == nil {
+		return nil
+	}
+	engine := s.config.Engine
+	path, temporaryPath := s.getCheckpointPaths(checkpoint)
+	storedSpans, listError := s.listClearedSpans(checkpoint.Descriptor.Span)
+	spans := []pebble.CheckpointSpan{{Start: checkpointPrefix, End: keys.MakePrefixEnd(checkpointPrefix)}}
+	for _, stored := range storedSpans {
+		spans = append(spans, pebble.CheckpointSpan{Start: stored.Start, End: stored.End})
+	}
+	encoded, err := json.Marshal(checkpoint)
+	// The engine has no write-ahead log, so the checkpoint needs the flush of SetDurably.
+	if err := errors.Join(listError, err, engine.SetDurably(checkpoint.makeKey(), encoded)); err != nil {
+		return err
+	} else if err := engine.DB.Checkpoint(temporaryPath, pebble.WithRestrictToSpans(spans)); err != nil {
+		return err
+	}
+	parent, err := engine.FS.OpenDir(engine.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(engine.FS.RemoveAll(path), engine.FS.Rename(temporaryPath, path), parent.Sync(), parent.Close())
+}
+
+// ListCheckpoints returns the complete checkpoints.
+func (s *Store) ListCheckpoints() (checkpoints []*Checkpoint, err error) {
+	scanError := scanSpan(s.config.Engine.DB, keys.MakePrefixSpan(checkpointPrefix), func(_, value []byte) bool {
+		checkpoint := new(Checkpoint)
+		err = json.Unmarshal(value, checkpoint)
+		path, _ := s.getCheckpointPaths(checkpoint)
+		if _, statError := s.config.Engine.FS.Stat(path); err == nil && !errors.Is(statError, os.ErrNotExist) {
+			checkpoints = append(checkpoints, checkpoint)
+		}
+		return err == nil
+	})
+	return checkpoints, errors.Join(err, scanError)
+}
+
+// DeleteCheckpoint requires that each key of checkpoint has a newer copy.
+func (s *Store) DeleteCheckpoint(checkpoint *Checkpoint) error {
+	engine := s.config.Engine
+	path, temporaryPath := s.getCheckpointPaths(checkpoint)
+	if err := engine.FS.Rename(path, temporaryPath); err != nil {
+		return err
+	}
+	return errors.Join(engine.DB.Delete(checkpoint.makeKey(), pebble.NoSync), engine.Flush(), engine.FS.RemoveAll(temporaryPath))
+}
+
+// readCheckpoint calls read with the newest checkpoint that contains span, if there is one.
+func (s *Store) readCheckpoint(span keys.Span, read func(*Checkpoint, pebble.Reader) error) error {
+	checkpoints, err := s.ListCheckpoints()
+	newest := &Checkpoint{Copy: recovery.Copy{Descriptor: new(kv.RangeDescriptor)}}
+	for _, checkpoint := range checkpoints {
+		if checkpoint.Descriptor.Span.ContainsSpan(span) && checkpoint.Descriptor.Generation >= newest.Descriptor.Generation {
+			newest = checkpoint
+		}
+	}
+	if err != nil || newest.Name == "" {
+		return err
+	}
+	path, _ := s.getCheckpointPaths(newest)
+	database, err := pebble.Open(path, &pebble.Options{FS: s.config.Engine.FS, ReadOnly: true})
+	if err != nil {
+		return err
+	}
+	return errors.Join(read(newest, database), database.Close())
+}
+
+// loadCheckpoint writes the keys of span from its newest checkpoint, and returns their state. That is nil without a checkpoint.
+func (s *Store) loadCheckpoint(span keys.Span) (applicationState []byte, err error) {
+	err = s.readCheckpoint(span, func(checkpoint *Checkpoint, reader pebble.Reader) error {
+		applicationState = checkpoint.ApplicationState
+		storedSpans, err := listStoredSpans(reader, keys.ReplicatedSpaces, span)
+		for _, stored := range storedSpans {
+			scanError := scanSpan(reader, stored, func(key, value []byte) bool {
+				err = errors.Join(err, s.applier.batch.Set(key, value, nil))
+				if s.applier.batch.Len() > maxApplyBytes {
+					s.commitBatch()
+				}
+				return err == nil
+			})
+			err = errors.Join(err, scanError)
+		}
+		return err
+	})
+	s.commitBatch()
+	return applicationState, err
+}
