@@ -31,6 +31,10 @@ None of these was measured; they were decided by argument.
 | Pause placement during the survey | It needs durable state before the plan exists. Two surveys that agree exclude a range in motion instead. |
 | Keep a split database's ranges if they seem current | Survivors cannot prove that they lack no commit. Rows with unsaved commits are kept in a suspended copy. |
 
+## A wrong guess
+
+The first version refused a range that the last plan had already recovered. That broke clients that send one request for each listed range, so such a request now returns that plan.
+
 ## What remains
 
 Versions, generations and the system range's IDs still skip a gap, because the lost nodes issued values that no survivor knows. The version clock now jumps once for a plan, not for each range,

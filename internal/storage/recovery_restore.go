@@ -73,6 +73,10 @@ func (n *node) restoreDatabases(ctx context.Context, plan *recovery.Plan) (*reco
 		} else if err := r.suspendDatabase(ctx, name, errNoSavedState); err != nil {
 			return nil, err
 		}
+		// The bounds inside a deleted database outlast it.
+		if r.reports[name].Outcome == recovery.OutcomeLost && plan.GetSurvivingVersion(keys.MakeDatabasePrefix(hashKey, name)) != 0 {
+			delete(r.reports, name)
+		}
 	}
 	report.Databases = slices.SortedFunc(maps.Values(r.reports), func(a, b recovery.DatabaseReport) int { return cmp.Compare(a.Name, b.Name) })
 	return report, nil

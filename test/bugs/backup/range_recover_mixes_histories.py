@@ -41,7 +41,7 @@ def check():
             status, page = old_cluster.call_admin("GET", "/v1/ranges")
             ranges = [entry for entry in page["ranges"] if not entry.get("leader_node_id")] if status == 200 else None
             for entry in ranges or []:
-                old_cluster.call_admin("POST", f"/v1/ranges/{entry['range_id']}/recover", {"accept_data_loss": True})
+                old_cluster.call_admin("POST", f"/v1/ranges/{entry['range_id']}/recover", {"accept_data_loss": True, "skip_restore": True})
             return ranges == []
 
         wait_until(recover_ranges, 120, "recovery of all ranges")

@@ -30,7 +30,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         assert cluster.call_admin("GET", "/v1/databases/shop")[0] == 404
         if not IS_CONTROL:
             cluster.create_database("shop")

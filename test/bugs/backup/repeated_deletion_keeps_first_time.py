@@ -28,7 +28,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor)
         time.sleep(5)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         # deletedNameMargin is 10 s.
         time.sleep(max(0, upload_time + 13 - time.monotonic()))
         status, body = cluster.call_admin("DELETE", "/v1/databases/shop")

@@ -38,7 +38,7 @@ def check():
         failure_time = get_timestamp()
         cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         create_snapshot()
         cluster.connect("shop").execute("INSERT INTO item VALUES (3)")
         create_snapshot()

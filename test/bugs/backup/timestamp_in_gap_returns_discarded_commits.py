@@ -38,7 +38,9 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
-        wait_until(lambda: cluster.call_admin("POST", f"/v1/ranges/{home_range_id}/recover", {"accept_data_loss": True})[0] == 200, 60, "recovery of the home range")
+        request = {"accept_data_loss": True, "skip_restore": True}
+        wait_until(lambda: cluster.call_admin("POST", f"/v1/ranges/{home_range_id}/recover", request)[0] == 200, 60, "recovery of the home range")
+        assert cluster.call_admin("PATCH", "/v1/databases/shop", {"suspended": False})[0] == 200
         cluster.connect("shop").execute("INSERT INTO item VALUES (3)")
         timestamp = get_timestamp()
         assert list_ids(cluster) == [1, 3]

@@ -50,7 +50,7 @@ def check():
         if not IS_CONTROL:
             cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         create_snapshot()
         later_time = insert_row(3)
         results = [clone_database(f"clone{index}", timestamp) for index, timestamp in enumerate([earlier_time, lost_time, later_time])]

@@ -40,7 +40,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor)
         wait_until_live(cluster, survivor)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         # The second query node has cached nothing about the database.
         connection = cluster.connect("shop", 1)
         for index in range(3):

@@ -1,7 +1,7 @@
 """Promise: a statement ends with a result or an error.
 
-`range recover` loses the record of a new sequence outside the home range, whose catalog keeps the sequence. Its uses must fail before their
-statement_timeout, and RESTART and DROP must work. CONTROL=1 keeps the survivor running, so no commit is lost.
+The survivor lacks the record of a new sequence outside the home range. After `range recover`, the sequence must work in every
+statement or be missing from the catalog, and then be creatable. CONTROL=1 keeps the survivor running.
 """
 
 import contextlib
@@ -38,17 +38,19 @@ def check():
         cluster.restart_node(returning_node)
         connection = cluster.connect("shop", options="-c statement_timeout=20s")
         connection.execute("SELECT count(*) FROM item")
+        if connection.execute("SELECT to_regclass('number')").fetchone()[0] is None:
+            connection.execute("CREATE SEQUENCE number; CREATE SEQUENCE unused")
         for statement in STATEMENTS:
             for scope in (contextlib.nullcontext, connection.transaction):
-                sqlstate, expected_sqlstate = None, None if IS_CONTROL else "XX001"
+                sqlstate = None
                 try:
                     with scope():
                         connection.execute("SELECT count(*) FROM item")
                         connection.execute(statement)
                 except psycopg.Error as error:
                     sqlstate = error.sqlstate
-                if sqlstate != expected_sqlstate:
-                    return f"{statement} gave SQLSTATE {sqlstate}, expected {expected_sqlstate}"
+                if sqlstate:
+                    return f"{statement} gave SQLSTATE {sqlstate}, expected none"
         connection.execute("ALTER SEQUENCE number RESTART WITH 1000")
         connection.execute("DROP SEQUENCE unused")
         assert connection.execute("SELECT nextval('number')").fetchall() == [(1000,)]

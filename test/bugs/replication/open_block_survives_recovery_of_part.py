@@ -1,4 +1,4 @@
-"""Promise (docs/operations.md): after `range recover`, open transactions run again, or get 40001.
+"""Promise (docs/operations.md): after `range recover`, open transactions run again, or get 40001. A restored database's sessions end.
 
 A range other than a database's home is recovered. A block and a READ ONLY block have read rows that the recovery discards, and read them again.
 CONTROL=1 keeps the survivor running, so no commit is lost.
@@ -37,6 +37,10 @@ def check():
                     violations.append(f"{begin} counted 60 and then {row_count} rows, and committed")
             except psycopg.errors.SerializationFailure:
                 print(begin, "got 40001")
+            except psycopg.OperationalError as error:
+                assert "the database was restored" in str(error), error
+        assert cluster.connect("shop").execute(QUERY).fetchone()[0] in (0, 60)
+        assert not cluster.connect("shop").execute("SELECT FROM item WHERE id = 0").fetchall()
         return "; ".join(violations)
 
 

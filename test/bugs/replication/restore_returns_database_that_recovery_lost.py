@@ -29,7 +29,7 @@ def check():
             old_cluster.restart_node(survivor)
         time.sleep(5)
         wait_until_live(old_cluster, survivor)
-        recover_unavailable_ranges(old_cluster)
+        recover_unavailable_ranges(old_cluster, skips_restore=True)
         if not IS_CONTROL:
             old_cluster.create_database("shop")
         assert old_cluster.call_admin("DELETE", "/v1/databases/shop")[0] == 204

@@ -52,7 +52,7 @@ def check():
             cluster.restart_node(survivor)
         time.sleep(20)
         range_id = ranges[lost_name]["range_id"]
-        status, body = cluster.call_admin("POST", f"/v1/ranges/{range_id}/recover", {"accept_data_loss": True})
+        status, body = cluster.call_admin("POST", f"/v1/ranges/{range_id}/recover", {"accept_data_loss": True, "skip_restore": True})
         if status != 200:
             assert "no replica of key" in body["detail"], body
             return f"the recovery of range {range_id}, which has lost two of three voters, got {status}, expected 200: {body['detail']}"
