@@ -29,10 +29,12 @@ func (b *chainBuilder) addExtent(added message.Extent) {
 		if b.next == nil || added.From < b.next.From {
 			b.next = new(added)
 		}
-	case b.hasImage && added.To <= b.image.To:
 	case added.IsBase && !b.target.precedes(added.To, added.LastTime):
-		b.image, b.hasImage = added, true
-	default:
+		// Of two images of one version, the later may be the repair of the earlier.
+		if !b.hasImage || cmp.Or(cmp.Compare(added.To, b.image.To), cmp.Compare(added.LastTime, b.image.LastTime)) > 0 {
+			b.image, b.hasImage = added, true
+		}
+	case !b.hasImage || added.To > b.image.To:
 		b.changes = append(b.changes, added)
 	}
 }

@@ -128,9 +128,10 @@ func (c *backupContent) visitDatabases(ctx context.Context, span keys.Span, visi
 	return visit(group)
 }
 
-// mayPrecedeManifest reports whether the target may be in history that a former release has uploaded, or that was copied from a former store.
+// mayPrecedeManifest reports whether the target may be in history that a former release has uploaded, that was copied from a former store,
+// or whose records were in a repaired gap.
 func (c *backupContent) mayPrecedeManifest(database *storedDatabase) bool {
-	if c.target == latestPosition || database.hasCreationRecord || len(database.deletions) > 0 || database.isCreatedAfterTarget() {
+	if c.target == latestPosition || len(database.deletions) > 0 || database.isCreatedAfterTarget() {
 		return false
 	}
 	_, err := database.buildChain()

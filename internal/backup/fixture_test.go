@@ -90,6 +90,13 @@ func newFixtureInStore(t *testing.T, interval time.Duration, directory, clusterI
 	return f
 }
 
+// newTargetFixture returns another cluster in the same store, once it has the identity that an import of snapshots requires.
+func (f *fixture) newTargetFixture(clusterID string) *fixture {
+	target := newFixtureInStore(f.t, fastInterval, f.directory, clusterID)
+	target.waitUntil("the store has an identity", func(Statistics) bool { return target.uploader.Load().storeIDs.Load() != nil })
+	return target
+}
+
 // restartNode discards the memory of the uploader and of storage, as a crash does.
 func (f *fixture) restartNode() {
 	f.stopUploader()
@@ -227,7 +234,7 @@ func (f *fixture) recoverFleet(recovery ClusterRestore) (*storagetest.Cluster, R
 // recoverWithSnapshots restores the store into a new cluster that also uses it, and returns d there.
 func (d *testDatabase) recoverWithSnapshots(clusterID string) (*testDatabase, RestoreReport) {
 	d.waitUntilUploaded()
-	target := newFixtureInStore(d.t, fastInterval, d.directory, clusterID)
+	target := d.newTargetFixture(clusterID)
 	report, err := ClusterRestore{Source: d.config.Store, Target: target.config}.Run(d.t.Context())
 	require.NoError(d.t, err)
 	require.Empty(d.t, report.Failures)

@@ -116,7 +116,7 @@ func TestInterruptedImportLeavesSnapshotsUnchanged(t *testing.T) {
 	snapshot := second.requestSnapshot()
 
 	// The interrupted attempt has the later time.
-	third := &testDatabase{fixture: newFixtureInStore(t, fastInterval, first.directory, "third"), name: "app", id: first.id}
+	third := &testDatabase{fixture: first.newTargetFixture("third"), name: "app", id: first.id}
 	interrupted := ClusterRestore{Source: first.config.Store, Target: third.config}
 	interrupted.Target.GetWallTime = func() time.Time { return time.Now().Add(time.Hour) }
 	interrupted.Target.Client = third.NewClient(kvclient.Config{Sender: failingCreationSender{third.Cluster}})
@@ -148,7 +148,7 @@ func TestRecoveryReplacesAWrongAttemptAndReportsConflicts(t *testing.T) {
 	database.commitRows(makeRows(8, 0, 1, "latest"))
 	skipped := database.requestSnapshot()
 	f.waitUntilUploaded()
-	target := &testDatabase{fixture: newFixtureInStore(t, fastInterval, f.directory, "second"), name: "app", id: database.id}
+	target := &testDatabase{fixture: f.newTargetFixture("second"), name: "app", id: database.id}
 	target.startNextEpoch(early.version)
 	target.createDatabase("taken")
 

@@ -89,13 +89,7 @@ func (c *Config) pruneIndex(ctx context.Context, database databaseKey, maxFrom k
 		index = append(index, page...)
 		hasMore = list.Resume != nil && (index[len(index)-1].From <= maxFrom || index[len(index)-1].LastTime <= windowStart)
 	}
-	// The window needs the last base image before it, and everything after that.
-	oldCount := 0
-	for ordinal, extent := range index {
-		if extent.IsBase && extent.LastTime <= windowStart {
-			oldCount = ordinal
-		}
-	}
+	oldCount := countExtentsBeforeWindow(index, windowStart)
 	if oldCount == 0 {
 		return index, nil
 	}
@@ -104,6 +98,22 @@ func (c *Config) pruneIndex(ctx context.Context, database databaseKey, maxFrom k
 	if err != nil && !errors.Is(err, kv.ErrDatabaseNotFound) {
 		return nil, err
 	}
+	remaining, removed := divideIndex(index, oldCount, snapshots)
+	return remaining, c.removeExtents(ctx, database, removed)
+}
+
+// countExtentsBeforeWindow excludes the last base image before windowStart, which the window needs with everything after it.
+func countExtentsBeforeWindow(index []message.Extent, windowStart int64) (oldCount int) {
+	for ordinal, extent := range index {
+		if extent.IsBase && extent.LastTime <= windowStart {
+			oldCount = ordinal
+		}
+	}
+	return oldCount
+}
+
+// divideIndex removes those of the first oldCount extents that none of snapshots needs.
+func divideIndex(index []message.Extent, oldCount int, snapshots []kv.Snapshot) (remaining, removed []message.Extent) {
 	isPinned := make([]bool, oldCount)
 	for _, snapshot := range snapshots {
 		version := snapshot.Version
@@ -116,7 +126,6 @@ func (c *Config) pruneIndex(ctx context.Context, database databaseKey, maxFrom k
 			isPinned[ordinal] = true
 		}
 	}
-	var removed []message.Extent
 	for ordinal, extent := range index {
 		if ordinal < oldCount && !isPinned[ordinal] {
 			removed = append(removed, extent)
@@ -124,5 +133,5 @@ func (c *Config) pruneIndex(ctx context.Context, database databaseKey, maxFrom k
 			remaining = append(remaining, extent)
 		}
 	}
-	return remaining, c.removeExtents(ctx, database, removed)
+	return remaining, removed
 }

@@ -23,7 +23,7 @@ import (
 // requireRecoveredSnapshots loses the cluster at once, and expects its snapshots in the next one.
 func (d *testDatabase) requireRecoveredSnapshots(expected ...pastState) {
 	d.stopUploader()
-	target := newFixtureInStore(d.t, fastInterval, d.directory, "second")
+	target := d.newTargetFixture("second")
 	_, err := ClusterRestore{Source: d.config.Store, Target: target.config}.Run(d.t.Context())
 	require.NoError(d.t, err)
 	(&testDatabase{fixture: target, name: d.name, id: d.id}).requireSnapshots(expected)

@@ -21,6 +21,8 @@ const (
 	coordinationInterval, initializationInterval = time.Second, 50 * time.Millisecond
 	// sealRetryInterval applies to a former store that may never answer again.
 	sealRetryInterval = time.Minute
+	// settlementInterval is how soon an identity marker that the store has lost is written again.
+	settlementInterval = time.Minute
 )
 
 // StoreCoordinator initializes the Setting, and finishes its changes, while its node leads the system range. Each step can
@@ -28,8 +30,8 @@ const (
 type StoreCoordinator struct {
 	*ClusterStore
 	// fencedEpoch is the last whose predecessors this node has fenced in the written stores.
-	fencedEpoch  uint64
-	lastSealTime time.Time
+	fencedEpoch                      uint64
+	lastSettlementTime, lastSealTime time.Time
 	// hasFoundBundledStore is set once the epoch marker has existed since the start of the node.
 	hasFoundBundledStore bool
 	lastError            atomic.Pointer[error]
@@ -167,9 +169,9 @@ func (c *StoreCoordinator) initializeSetting(ctx context.Context) error {
 	return c.replaceSetting(ctx, Setting{}, next)
 }
 
-// settleEpoch makes the markers of the written stores agree with setting, once per epoch.
+// settleEpoch makes the markers of the written stores agree with setting, once per epoch and settlementInterval.
 func (c *StoreCoordinator) settleEpoch(ctx context.Context, setting Setting, stores []*Store) error {
-	if c.fencedEpoch == setting.Epoch {
+	if c.fencedEpoch == setting.Epoch && time.Since(c.lastSettlementTime) < settlementInterval {
 		return nil
 	} else if err := checkEpochs(ctx, setting, stores); err != nil {
 		return err
@@ -184,7 +186,7 @@ func (c *StoreCoordinator) settleEpoch(ctx context.Context, setting Setting, sto
 			return err
 		}
 	}
-	c.fencedEpoch, c.lastSealTime = setting.Epoch, time.Time{}
+	c.fencedEpoch, c.lastSettlementTime, c.lastSealTime = setting.Epoch, time.Now(), time.Time{}
 	return nil
 }
 

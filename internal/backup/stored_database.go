@@ -29,8 +29,6 @@ type storedDatabase struct {
 	snapshots       []storedSnapshot
 	// deletions are those in the manifest.
 	deletions []tombstone
-	// hasCreationRecord is set if the inventory has the upload of the first extent, and so all later ones.
-	hasCreationRecord bool
 }
 
 func (d *storedDatabase) addEntry(added entry) {
@@ -43,7 +41,6 @@ func (d *storedDatabase) addEntry(added entry) {
 	if added.header != nil && (d.settings.header == nil || added.To > d.settings.To) {
 		d.settings = added
 	}
-	d.hasCreationRecord = d.hasCreationRecord || added.origin == originUpload && added.From == 0 && added.FirstVersion == d.key.id
 	if hasAllSnapshots := added.IsBase && added.origin == originUpload || added.origin == originSummary; hasAllSnapshots && added.To > d.lastImageVersion {
 		d.lastImageVersion = added.To
 		d.snapshotEntries = slices.DeleteFunc(d.snapshotEntries, func(other entry) bool { return other.To < added.To })

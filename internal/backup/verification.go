@@ -94,7 +94,7 @@ func (v *verification) verifySlice(ctx context.Context, content *backupContent, 
 		return err
 	}
 	maps.DeleteFunc(group.databasesByName, func(_ string, databases []*storedDatabase) bool { return databases[len(databases)-1].isDeleted() })
-	extents, err := group.listExtents()
+	extents, err := group.listNeededExtents(slice.WindowStart)
 	if err != nil {
 		return err
 	}
@@ -121,6 +121,26 @@ func (v *verification) verifySlice(ctx context.Context, content *backupContent, 
 	}
 	v.requestRepairs(ctx)
 	return nil
+}
+
+// listNeededExtents applies retention to listExtents, since the record of an extent can outlast that of its removal or damage.
+func (g *databaseGroup) listNeededExtents(windowStart int64) (map[databaseKey][]message.Extent, error) {
+	extents, err := g.listExtents()
+	for _, databases := range g.databasesByName {
+		database := databases[len(databases)-1]
+		snapshots, err := database.listSnapshots()
+		if err != nil {
+			return nil, err
+		}
+		index := rebuildIndex(slices.Clone(extents[database.key]), database.lastVersion)
+		_, expired := divideIndex(index, countExtentsBeforeWindow(index, windowStart), snapshots)
+		expiredOriginals := newOriginalExtents(expired)
+		extents[database.key] = slices.DeleteFunc(extents[database.key], func(extent message.Extent) bool {
+			_, isExpired := expiredOriginals[clearLocation(extent)]
+			return isExpired
+		})
+	}
+	return extents, err
 }
 
 // isDeleted reports whether the manifest has a deletion of d that no rollback has undone.

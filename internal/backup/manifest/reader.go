@@ -21,6 +21,8 @@ type Slice struct {
 	Records []Record
 	// Gaps is empty if the records are complete.
 	Gaps []Gap
+	// WindowStart is the latest Checkpoint.WindowStart of the segments that were read.
+	WindowStart int64
 }
 
 func isDamage(err error) bool {
@@ -142,6 +144,9 @@ func (r *Reader) readSlice(ctx context.Context, span keys.Span, cursors []segmen
 		if lost := cursors[index].loss; lost != nil {
 			losses = append(losses, *lost)
 		}
+	}
+	for _, checkpoint := range checkpoints {
+		slice.WindowStart = max(slice.WindowStart, checkpoint.WindowStart)
 	}
 	for _, lost := range losses {
 		isRepair := func(checkpoint Checkpoint) bool { return slices.Contains(checkpoint.RepairedGapIDs, lost.gapID) }
