@@ -33,9 +33,9 @@ func containsRowAddress(expr *plan.Expr) bool {
 }
 
 // rejectRowAddressOrder fails if one of operands, which the caller orders, is a ctid. PostgreSQL's order is that of the
-// heap, which is not stored here.
+// heap, which is not stored here. A definition of storage formats 1 to 3 keeps the order of the keys, so that it can be read and dumped.
 func (b *Binder) rejectRowAddressOrder(operands ...*plan.Expr) {
-	if slices.ContainsFunc(operands, containsRowAddress) {
+	if !b.isStoredText() && slices.ContainsFunc(operands, containsRowAddress) {
 		b.Fail(sqlstate.Unsupportedf("ordering by ctid").
 			WithHint("Order by a column. To keep any one of several duplicates, number them with row_number() OVER (PARTITION BY ...)."))
 	}

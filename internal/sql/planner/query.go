@@ -150,6 +150,7 @@ func (q *queryPlanner) collectUsedColumns() plan.ColumnSet {
 	for _, call := range query.SetFunctions {
 		exprs = append(exprs, call.Args...)
 	}
+	replaceRowFields(exprs, query.From)
 	used := plan.CollectAllColumns(exprs)
 	for _, call := range query.Windows {
 		if used.Contains(call.Column) || slices.ContainsFunc(call.Args, (*plan.Expr).IsVolatile) {
@@ -160,6 +161,26 @@ func (q *queryPlanner) collectUsedColumns() plan.ColumnSet {
 	}
 	q.Step(len(exprs) + len(query.Windows))
 	return used
+}
+
+// replaceRowFields replaces each field of a whole row of from, which may be nil, by its column.
+func replaceRowFields(exprs []*plan.Expr, from *plan.Source) {
+	rows := map[plan.ColumnID]*plan.Expr{}
+	from.VisitLeaves(func(source *plan.Source) {
+		for _, computed := range source.Computed {
+			if computed.Expr.Kind == plan.ExprRow {
+				rows[computed.Column] = computed.Expr
+			}
+		}
+	})
+	for index, expr := range exprs {
+		exprs[index] = expr.Rewrite(func(node *plan.Expr) *plan.Expr {
+			if node.Kind == plan.ExprField && node.Args[0].Kind == plan.ExprColumn && rows[node.Args[0].Column] != nil {
+				return rows[node.Args[0].Column].Args[node.Index]
+			}
+			return nil
+		})
+	}
 }
 
 // recordUnusedColumns adds the unread columns of the query's volatile subqueries in FROM to unusedColumns.
