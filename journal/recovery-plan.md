@@ -31,9 +31,12 @@ None of these was measured; they were decided by argument.
 | Pause placement during the survey | It needs durable state before the plan exists. Two surveys that agree exclude a range in motion instead. |
 | Keep a split database's ranges if they seem current | Survivors cannot prove that they lack no commit. Rows with unsaved commits are kept in a suspended copy. |
 
-## A wrong guess
+## Wrong guesses
 
 The first version refused a range that the last plan had already recovered. That broke clients that send one request for each listed range, so such a request now returns that plan.
+
+It also added the saved extents to the surviving extent index. `TestRangeRecovery` then could not read a past state at seeds 2 and 7, probably because an upload that its leader had not
+recorded overlapped a recorded one. Both seeds pass since the index is replaced.
 
 ## What remains
 

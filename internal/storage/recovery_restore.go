@@ -137,12 +137,26 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 			return r.suspendDatabase(ctx, saved.Name, readError)
 		}
 	}
-	for extents := range slices.Chunk(saved.Extents, maxAddedExtentCount) {
-		if err := r.client.OpenChangeLog(saved.Name).UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: saved.ID, Added: extents}); err != nil {
+	r.addReport(report)
+	return r.replaceExtentIndex(ctx, saved)
+}
+
+// replaceExtentIndex first removes the surviving entries, since one that overlaps a saved extent would break the chain.
+func (r *planRestorer) replaceExtentIndex(ctx context.Context, saved *backup.SavedDatabase) error {
+	log := r.client.OpenChangeLog(saved.Name)
+	for list, hasMore := (&message.ListExtents{DatabaseID: saved.ID}), true; hasMore; hasMore = list.Resume != nil {
+		extents, err := log.ListExtents(ctx, list)
+		if err != nil {
+			return err
+		} else if err := log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: saved.ID, Removed: extents}); err != nil {
 			return err
 		}
 	}
-	r.addReport(report)
+	for extents := range slices.Chunk(saved.Extents, maxAddedExtentCount) {
+		if err := log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: saved.ID, Added: extents}); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
