@@ -6,7 +6,6 @@ package ingress
 import (
 	"container/list"
 	"context"
-	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
@@ -17,7 +16,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -92,10 +90,10 @@ type Ticket struct {
 	hasLogin   bool
 
 	// controller.mutex guards the rest. element is the ticket's entry in owner, and both may be nil.
-	values     attributes
-	owner      *ticketSet
-	element    *list.Element
-	cancelWait context.CancelCauseFunc
+	values   attributes
+	owner    *ticketSet
+	element  *list.Element
+	lastStep *step
 }
 
 // Register returns the ticket of a new connection. Release must follow.
@@ -134,23 +132,24 @@ func (t *Ticket) setAttribute(index int, value string) attributes {
 
 type ticketKey struct{}
 
-// WithTicket returns a context for the connection of ticket.
-func WithTicket(ctx context.Context, ticket *Ticket) context.Context {
-	return context.WithValue(ctx, ticketKey{}, ticket)
-}
-
-// GetTicket returns the ticket of WithTicket, or nil.
+// GetTicket returns the ticket of an HTTP request's connection, or nil.
 func GetTicket(ctx context.Context) *Ticket {
 	ticket, _ := ctx.Value(ticketKey{}).(*Ticket)
 	return ticket
 }
 
-// WaitForKeyExchange belongs in tls.Config.GetConfigForClient. It uses the ticket of the handshake's context.
-func WaitForKeyExchange(hello *tls.ClientHelloInfo) error {
-	return GetTicket(hello.Context()).waitForTurn(hello.Context(), classKeyExchange, hello.ServerName)
+// QueueKeyExchange calls resume once: with nil when the key exchange may run, or with SQLSTATE 53300 if the wait is too long.
+// resume must not block.
+func (t *Ticket) QueueKeyExchange(serverName string, resume func(error)) {
+	t.queueStep(classKeyExchange, serverName, resume)
 }
 
-// WaitForLogin precedes all work on a login. It returns SQLSTATE 53300 if the wait is too long.
+// QueueLogin is QueueKeyExchange for all work on a login.
+func (t *Ticket) QueueLogin(databaseName string, resume func(error)) {
+	t.queueStep(classLogin, databaseName, resume)
+}
+
+// WaitForLogin is the blocking form of QueueLogin.
 func (t *Ticket) WaitForLogin(ctx context.Context, databaseName string) error {
 	return t.waitForTurn(ctx, classLogin, databaseName)
 }
@@ -158,21 +157,30 @@ func (t *Ticket) WaitForLogin(ctx context.Context, databaseName string) error {
 // HasLogin reports whether WaitForLogin has succeeded before.
 func (t *Ticket) HasLogin() bool { return t == nil || t.hasLogin }
 
+func (t *Ticket) queueStep(class stepClass, name string, resume func(error)) *step {
+	if t == nil {
+		resume(nil)
+		return nil
+	}
+	c, added := t.controller, &step{class: class, ticket: t, resume: resume}
+	c.mutex.Lock()
+	t.lastStep = added
+	c.mutex.Unlock()
+	if !c.queue.enqueue(added, t.setAttribute(attributeName, name)) {
+		go c.queue.dispatch()
+		resume(nil)
+	}
+	return added
+}
+
 func (t *Ticket) waitForTurn(ctx context.Context, class stepClass, name string) error {
 	if t == nil {
 		return nil
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer time.AfterFunc(queueTimeout, func() { cancel(errQueueFull) }).Stop()
-	t.controller.mutex.Lock()
-	t.cancelWait = cancel
-	t.controller.mutex.Unlock()
-	values := t.setAttribute(attributeName, name)
-	err := t.controller.queue.waitForTurn(ctx, class, values, func() bool { return rawio.IsClosedByPeer(t.socket) })
-	if err != nil {
-		t.controller.droppedCount.Inc()
-	}
+	outcome := make(chan error, 1)
+	added := t.queueStep(class, name, func(err error) { outcome <- err })
+	defer context.AfterFunc(ctx, func() { t.controller.queue.cancelStep(added, context.Cause(ctx)) })()
+	err := <-outcome
 	t.hasLogin = err == nil && class == classLogin
 	return err
 }
@@ -189,12 +197,12 @@ func (t *Ticket) moveTo(destination *ticketSet) {
 	if t.owner != nil {
 		t.owner.removeTicket(t)
 	}
-	t.cancelWait = nil
+	t.lastStep = nil
 	var evicted *Ticket
 	if destination != nil {
 		if destination.order.Len() >= c.config.MaxSessionlessCount {
-			if evicted = destination.evictTicket(); evicted.cancelWait != nil {
-				evicted.cancelWait(errQueueFull)
+			if evicted = destination.evictTicket(); evicted.lastStep != nil {
+				c.queue.cancelStep(evicted.lastStep, errQueueFull)
 			}
 		}
 		destination.addTicket(t)

@@ -16,7 +16,7 @@ func (c *Controller) ConfigureHTTPServer(server *http.Server) {
 	if server.TLSConfig != nil {
 		server.TLSConfig = server.TLSConfig.Clone()
 		server.TLSConfig.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-			return nil, WaitForKeyExchange(hello)
+			return nil, GetTicket(hello.Context()).waitForTurn(hello.Context(), classKeyExchange, hello.ServerName)
 		}
 	}
 	var tickets sync.Map
@@ -27,7 +27,7 @@ func (c *Controller) ConfigureHTTPServer(server *http.Server) {
 		}
 		ticket := c.Register(socket)
 		tickets.Store(transport, ticket)
-		return WithTicket(ctx, ticket)
+		return context.WithValue(ctx, ticketKey{}, ticket)
 	}
 	server.ConnState = func(transport net.Conn, state http.ConnState) {
 		value, _ := tickets.Load(transport)

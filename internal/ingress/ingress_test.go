@@ -195,3 +195,24 @@ func TestHTTPServerQueuesKeyExchanges(t *testing.T) {
 	require.Equal(t, "true", string(body))
 	require.True(t, hasWaited.Load())
 }
+
+func TestQueuedStepResumesOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, outcomes := startQueueTest(t, 2), make(chan error, 10)
+		for range 3 {
+			ticket, _ := q.register()
+			ticket.QueueLogin("shop", func(err error) { outcomes <- err })
+		}
+		require.Equal(t, errQueueFull, <-outcomes, "the first is evicted")
+		q.endYields(yieldCount)
+		require.NoError(t, <-outcomes, "the third is admitted")
+		require.Equal(t, errQueueFull, <-outcomes, "the second times out")
+		q.register()
+		ticket, _ := q.register()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		require.ErrorIs(t, ticket.WaitForLogin(ctx, "shop"), context.DeadlineExceeded)
+		require.Empty(t, outcomes)
+		require.Zero(t, q.controller.queue.getLength())
+	})
+}

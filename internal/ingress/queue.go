@@ -2,12 +2,13 @@ package ingress
 
 import (
 	"cmp"
-	"context"
 	"sync"
+	"time"
 
 	"github.com/tidwall/btree"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/rawio"
 )
 
 // stepClass orders the waiting steps. The logins of a database that connects very often follow the key exchanges, because only
@@ -51,9 +52,18 @@ type step struct {
 	rank int
 	// The newest step of a rank goes first, because the client of an old one is about to time out.
 	sequenceNumber uint64
-	// isAbandoned reports whether the client has disconnected.
-	isAbandoned func() bool
-	outcome     chan error
+	ticket         *Ticket
+	timer          *time.Timer
+	resume         func(error)
+}
+
+// finishWait belongs to the goroutine that has removed the step from the queue.
+func (s *step) finishWait(err error) {
+	s.timer.Stop()
+	if err != nil {
+		s.ticket.controller.droppedCount.Inc()
+	}
+	s.resume(err)
 }
 
 func isStepBefore(left, right *step) bool {
@@ -76,21 +86,13 @@ func newStepQueue(processors Processors) *stepQueue {
 	return &stepQueue{processors: processors, waiting: btree.NewBTreeGOptions(isStepBefore, btree.Options{NoLocks: true})}
 }
 
-// waitForTurn returns nil when the step may run. class is classKeyExchange or classLogin.
-func (q *stepQueue) waitForTurn(ctx context.Context, class stepClass, values attributes, isAbandoned func() bool) error {
-	waiting := &step{class: class, isAbandoned: isAbandoned, outcome: make(chan error, 1)}
-	if !q.enqueue(waiting, values) {
-		go q.dispatch()
-		return nil
-	}
-	select {
-	case err := <-waiting.outcome:
-		return err
-	case <-ctx.Done():
-		q.mutex.Lock()
-		defer q.mutex.Unlock()
-		q.waiting.Delete(waiting)
-		return context.Cause(ctx)
+// cancelStep does nothing unless the step waits.
+func (q *stepQueue) cancelStep(canceled *step, cause error) {
+	q.mutex.Lock()
+	_, isFound := q.waiting.Delete(canceled)
+	q.mutex.Unlock()
+	if isFound {
+		canceled.finishWait(cause)
 	}
 }
 
@@ -115,6 +117,7 @@ func (q *stepQueue) enqueue(added *step, values attributes) bool {
 	}
 	q.arrivalCount++
 	added.sequenceNumber = q.arrivalCount
+	added.timer = time.AfterFunc(queueTimeout, func() { q.cancelStep(added, errQueueFull) })
 	q.waiting.Set(added)
 	return true
 }
@@ -133,10 +136,10 @@ func (q *stepQueue) dispatch() {
 				break
 			}
 			admittedCount++
-			if next.isAbandoned() {
-				next.outcome <- errAbandoned
+			if rawio.IsClosedByPeer(next.ticket.socket) {
+				next.finishWait(errAbandoned)
 			} else {
-				next.outcome <- nil
+				next.finishWait(nil)
 			}
 		}
 	}

@@ -3,6 +3,8 @@ package pgwire_test
 import (
 	"context"
 	"net"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -57,5 +59,39 @@ func TestProxyHeaderPrecedesStartup(t *testing.T) {
 		}
 		require.NoError(t, err, "%q", header)
 		require.NoError(t, connection.Close(t.Context()))
+	}
+}
+
+// fragmentingConnection delivers each write in small TCP segments.
+type fragmentingConnection struct{ net.Conn }
+
+func (c fragmentingConnection) Write(data []byte) (int, error) {
+	for fragment := range slices.Chunk(data, 3+len(data)/20) {
+		time.Sleep(time.Millisecond)
+		if _, err := c.Conn.Write(fragment); err != nil {
+			return 0, err
+		}
+	}
+	return len(data), nil
+}
+
+func TestLongFragmentedClientHelloFollowsProxyHeader(t *testing.T) {
+	url := requireTLS(startTLSNode(t).CreateDatabase("shop"))
+	for _, negotiation := range []string{"postgres", "direct"} {
+		for _, protocolCount := range []int{0, 100} { // 100 protocol names need a second TLS record.
+			config, err := pgconn.ParseConfig(url + "&sslnegotiation=" + negotiation)
+			require.NoError(t, err)
+			config.TLSConfig.NextProtos = append(slices.Repeat([]string{strings.Repeat("x", 200)}, protocolCount), "postgresql")
+			config.DialFunc = func(ctx context.Context, protocol, address string) (net.Conn, error) {
+				socket, err := new(net.Dialer).DialContext(ctx, protocol, address)
+				if err == nil {
+					_, err = socket.Write([]byte("\r\n\r\n\x00\r\nQUIT\n\x20\x00\x00\x00"))
+				}
+				return fragmentingConnection{socket}, err
+			}
+			connection, err := pgconn.ConnectConfig(t.Context(), config)
+			require.NoError(t, err, "%s, %d protocols", negotiation, protocolCount)
+			_ = connection.Close(t.Context()) // The server may close the socket before the last fragment.
+		}
 	}
 }

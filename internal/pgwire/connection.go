@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"runtime/debug"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -40,7 +39,10 @@ type connection struct {
 	server *Server
 	socket net.Conn
 	ticket *ingress.Ticket
-	task   *eventloop.Task
+	// task is nil until the login has been admitted.
+	task               *eventloop.Task
+	startupDeadline    time.Time
+	startupPacketCount int
 	// transport is socket, or TLS over it.
 	transport net.Conn
 	// certificateHash is nil unless the transport supports channel binding.
@@ -62,9 +64,12 @@ type connection struct {
 	isSkipping bool
 }
 
-func (c *connection) serve() {
-	err := c.runSafely()
-	c.task.Detach()
+// closeWithCause reports err to the client if it is a *sqlstate.Error.
+func (c *connection) closeWithCause(err error) {
+	defer c.server.removeConnection(c)
+	if c.task != nil {
+		c.task.Detach()
+	}
 	var output []byte
 	if c.session != nil {
 		output = c.session.Output
@@ -79,15 +84,9 @@ func (c *connection) serve() {
 	}
 }
 
-// runSafely returns why the connection ended. Only a *sqlstate.Error is reported to the client.
-func (c *connection) runSafely() (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			c.server.options.Logger.Error("connection panicked", "cause", cause, "stack", string(debug.Stack()))
-			err = sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)
-		}
-	}()
-	for err = c.startSession(); err == nil; {
+// runSession returns why the connection ended.
+func (c *connection) runSession(parameters startupParameters) (err error) {
+	for err = c.startSession(parameters); err == nil; {
 		var next message
 		if next, err = c.readStatementMessage(); err == nil {
 			err = c.handleMessage(next)

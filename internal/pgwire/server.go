@@ -16,7 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/rawio"
@@ -75,7 +74,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		switch {
 		case err == nil:
 			ticket := s.options.Engine.GetIngress().Register(socket)
-			go eventloop.Run(func(task *eventloop.Task) { s.serveConnection(&connection{socket: socket, ticket: ticket, task: task}) })
+			go s.startConnection(&connection{socket: socket, ticket: ticket})
 		case s.isDraining.Load():
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -94,24 +93,25 @@ type Tunnel interface {
 	IsClosedByPeer() bool
 }
 
-// ServeTunnel serves one connection whose transport the caller has secured, and returns after closing it. The client
+// ServeTunnel takes over a connection whose transport the caller has secured, and may return before closing it. The client
 // sends its password in cleartext, as Neon's driver does over a WebSocket.
 func (s *Server) ServeTunnel(socket Tunnel, ticket *ingress.Ticket) {
-	s.serveConnection(&connection{socket: socket, ticket: ticket, task: new(eventloop.Task), isTunnel: true})
+	s.startConnection(&connection{socket: socket, ticket: ticket, isTunnel: true})
 }
 
-func (s *Server) serveConnection(c *connection) {
-	defer c.ticket.Release()
+func (s *Server) startConnection(c *connection) {
 	c.server, c.transport = s, c.socket
 	s.mutex.Lock()
 	s.connections[c] = struct{}{}
 	s.mutex.Unlock()
-	defer func() {
-		s.mutex.Lock()
-		delete(s.connections, c)
-		s.mutex.Unlock()
-	}()
-	c.serve()
+	c.runStage(c.startNegotiation)
+}
+
+func (s *Server) removeConnection(c *connection) {
+	c.ticket.Release()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.connections, c)
 }
 
 // Shutdown stops accepting connections, and closes each one when it is outside a transaction. When ctx is done, it

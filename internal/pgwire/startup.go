@@ -12,7 +12,6 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
@@ -40,16 +39,23 @@ type startupParameters struct {
 	unknownExtensions []string
 }
 
-// startSession negotiates TLS, authenticates the client, and leaves its session resumed.
-func (c *connection) startSession() error {
-	ctx, cancel := context.WithTimeoutCause(context.Background(), startupTimeout, sql.ErrLoginTimeout)
-	defer cancel()
-	c.hasReadDeadline, c.hasWriteDeadline = true, true
-	_ = c.socket.SetDeadline(makeDeadline(startupTimeout))
-	version, fields, err := c.negotiate(ingress.WithTicket(ctx, c.ticket))
-	if err != nil {
+// startNegotiation is the first stage of a connection.
+func (c *connection) startNegotiation() error {
+	c.hasReadDeadline, c.hasWriteDeadline, c.startupDeadline = true, true, makeDeadline(startupTimeout)
+	_ = c.socket.SetDeadline(c.startupDeadline)
+	c.isIdle.Store(true)
+	if err := c.readProxyHeader(); err != nil {
 		return err
+	} else if err := c.input.fill(c.socket, 1); err != nil {
+		return err
+	} else if c.input.data[c.input.start] == tlsHandshakeRecord && c.canStartTLS() {
+		return c.queueKeyExchange()
 	}
+	return c.negotiate()
+}
+
+func (c *connection) handleStartupMessage(version uint32, fields fieldReader) error {
+	c.isIdle.Store(false)
 	if err := c.checkTransport(); err != nil {
 		return err
 	}
@@ -65,9 +71,13 @@ func (c *connection) startSession() error {
 			return err
 		}
 	}
-	if err := c.ticket.WaitForLogin(ctx, parameters.databaseName); err != nil {
-		return err
-	}
+	return c.queueLogin(parameters)
+}
+
+// startSession authenticates the client, and leaves its session resumed.
+func (c *connection) startSession(parameters startupParameters) error {
+	ctx, cancel := context.WithDeadlineCause(context.Background(), c.startupDeadline, sql.ErrLoginTimeout)
+	defer cancel()
 	login, response, err := c.startLogin(ctx, parameters)
 	if err != nil {
 		return err
@@ -79,57 +89,47 @@ func (c *connection) startSession() error {
 	return c.openSession(login, parameters.settings, output)
 }
 
-// negotiate answers the requests that can precede the startup message, and returns that message.
-func (c *connection) negotiate(ctx context.Context) (version uint32, fields fieldReader, err error) {
+// negotiate answers the requests that can precede the startup message, up to the next step that needs admission.
+func (c *connection) negotiate() error {
 	const maxPacketCount = 3 // A request for GSSAPI, a request for TLS, and the startup message.
-	c.isIdle.Store(true)
-	defer c.isIdle.Store(false)
-	if err := c.readProxyHeader(); err != nil {
-		return 0, fields, err
-	} else if err := c.acceptDirectTLS(ctx); err != nil {
-		return 0, fields, err
-	}
-	for range maxPacketCount {
+	for c.startupPacketCount < maxPacketCount {
+		c.startupPacketCount++
 		frame, err := c.input.readFrame(c.transport, 0)
 		if err != nil {
-			return 0, fields, err
+			return err
 		}
-		fields = fieldReader{remaining: frame[lengthSize:]}
-		switch version = fields.readUnsigned(4); version {
+		fields := fieldReader{remaining: frame[lengthSize:]}
+		switch version := fields.readUnsigned(4); version {
 		case cancelRequestCode:
 			c.server.handleCancelRequest(fields)
-			return 0, fields, io.EOF
+			return io.EOF
 		case peer.RequestCode:
 			socket, peers := c.socket, c.server.options.Engine.GetPeers()
 			if tcp, isTCP := socket.(*rawio.Conn); isTCP {
 				socket = tcp.GetTCPConn()
 			}
 			c.isHandedOver = c.transport == c.socket && !c.isTunnel && peers != nil && peers.Accept(socket, fields.remaining)
-			return 0, fields, io.EOF
+			return io.EOF
 		case tlsRequestCode, gssRequestCode:
-			if err := c.answerEncryptionRequest(ctx, version == tlsRequestCode); err != nil {
-				return 0, fields, err
+			if version == tlsRequestCode && c.canStartTLS() {
+				return c.acceptTLSRequest()
+			} else if _, err := c.transport.Write([]byte{'N'}); err != nil {
+				return err
 			}
 		default:
-			return version, fields, nil
+			return c.handleStartupMessage(version, fields)
 		}
 	}
-	return 0, fields, newFatalError(sqlstate.ProtocolViolation, "repeated encryption request")
+	return newFatalError(sqlstate.ProtocolViolation, "repeated encryption request")
 }
 
-func (c *connection) answerEncryptionRequest(ctx context.Context, isTLS bool) error {
-	if !isTLS || !c.canStartTLS() {
-		_, err := c.transport.Write([]byte{'N'})
-		return err
-	}
+func (c *connection) acceptTLSRequest() error {
 	if !c.input.isEmpty() {
 		return newFatalError(sqlstate.ProtocolViolation, "received unencrypted data after SSL request")
+	} else if _, err := c.socket.Write([]byte{'S'}); err != nil {
+		return err
 	}
-	_, err := c.socket.Write([]byte{'S'})
-	if err == nil {
-		_, err = c.startTLS(ctx, c.socket)
-	}
-	return err
+	return c.queueKeyExchange()
 }
 
 func (c *connection) checkTransport() error {

@@ -2,18 +2,16 @@ package pgwire
 
 import (
 	"bytes"
-	"context"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
-	"io"
+	"encoding/binary"
 	"net"
 	"slices"
 	"sync/atomic"
 
 	"github.com/xdg-go/scram"
 
-	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -47,9 +45,7 @@ func newTLSEndpoint(certificate *tls.Certificate, minVersion uint16) (*tlsEndpoi
 	configWithoutTickets := config.Clone()
 	configWithoutTickets.SessionTicketsDisabled = true
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-		if err := ingress.WaitForKeyExchange(hello); err != nil {
-			return nil, err
-		} else if slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
+		if slices.Contains(hello.SupportedVersions, tls.VersionTLS13) {
 			return config, nil
 		}
 		return configWithoutTickets, nil
@@ -80,36 +76,67 @@ func (c *connection) canStartTLS() bool {
 	return c.server.options.TLSConfig != nil && !c.isTunnel && c.transport == c.socket
 }
 
-// startTLS performs the handshake on source, and makes the result the transport.
-func (c *connection) startTLS(ctx context.Context, source net.Conn) (protocol string, err error) {
-	endpoint, err := c.server.endpoints.getEndpoint(c.server.options.TLSConfig)
-	if err != nil {
+// readServerName buffers the first TLS record, and returns the server name of its ClientHello, or "". The name only orders the queue
+// of key exchanges. crypto/tls validates the record later, and would need a goroutine for the wait.
+func (c *connection) readServerName() (string, error) {
+	const recordHeaderSize, recordLengthOffset = 5, 3
+	if err := c.input.fill(c.socket, recordHeaderSize); err != nil || c.input.data[c.input.start] != tlsHandshakeRecord {
 		return "", err
 	}
-	transport := tls.Server(source, endpoint.config)
-	c.transport, c.certificateHash = transport, endpoint.certificateHash
-	err = transport.HandshakeContext(context.WithoutCancel(ctx)) // The socket has the deadline.
-	return transport.ConnectionState().NegotiatedProtocol, err
+	recordLength := min(maxStartupMessageSize, int(binary.BigEndian.Uint16(c.input.data[c.input.start+recordLengthOffset:])))
+	if err := c.input.fill(c.socket, recordHeaderSize+recordLength); err != nil {
+		return "", err
+	}
+	return findServerName(c.input.data[c.input.start+recordHeaderSize:][:recordLength]), nil
 }
 
-// acceptDirectTLS starts TLS if the client begins with a handshake, which saves the round trip of the SSL request.
-func (c *connection) acceptDirectTLS(ctx context.Context) error {
-	if err := c.input.fill(c.socket, 1); err != nil || c.input.data[c.input.start] != tlsHandshakeRecord || !c.canStartTLS() {
+// findServerName follows RFC 8446, section 4.1.2, and RFC 6066, section 3.
+func findServerName(clientHello []byte) string {
+	const serverNameExtension = 0
+	fields := fieldReader{remaining: clientHello}
+	fields.readBytes(4 + 2 + 32)                   // The message header, the version and the random value.
+	for _, prefixSize := range [...]int{1, 2, 1} { // The session ID, the cipher suites and the compression methods.
+		fields.readBytes(int(fields.readUnsigned(prefixSize)))
+	}
+	for fields.readBytes(2); len(fields.remaining) > 0; {
+		kind, extension := fields.readUnsigned(2), fieldReader{remaining: fields.readBytes(int(fields.readUnsigned(2)))}
+		if kind == serverNameExtension {
+			extension.readBytes(2 + 1) // The length of the list, and the type of its first name.
+			return string(extension.readBytes(int(extension.readUnsigned(2))))
+		}
+	}
+	return ""
+}
+
+// startTLS performs the handshake that c.input begins, makes the result the transport, and continues the negotiation.
+func (c *connection) startTLS() error {
+	endpoint, err := c.server.endpoints.getEndpoint(c.server.options.TLSConfig)
+	if err != nil {
 		return err
 	}
-	received := c.input.data[c.input.start:c.input.end]
-	c.input = inputBuffer{}
-	protocol, err := c.startTLS(ctx, prefixedConnection{Conn: c.socket, reader: io.MultiReader(bytes.NewReader(received), c.socket)})
-	if err == nil && protocol != applicationProtocol {
+	transport := tls.Server(&prefixedConnection{Conn: c.socket, prefix: c.input.data[c.input.start:c.input.end]}, endpoint.config)
+	c.transport, c.certificateHash, c.input = transport, endpoint.certificateHash, inputBuffer{}
+	if err := transport.Handshake(); err != nil {
+		return err
+	} else if c.startupPacketCount == 0 && transport.ConnectionState().NegotiatedProtocol != applicationProtocol {
 		return newFatalError(sqlstate.ProtocolViolation, "received direct SSL connection request without ALPN protocol negotiation extension")
 	}
-	return err
+	return c.negotiate()
 }
 
 // prefixedConnection reads bytes that were already received before those of Conn.
 type prefixedConnection struct {
 	net.Conn
-	reader io.Reader
+	prefix []byte
 }
 
-func (c prefixedConnection) Read(destination []byte) (int, error) { return c.reader.Read(destination) }
+func (c *prefixedConnection) Read(destination []byte) (int, error) {
+	if c.prefix == nil {
+		return c.Conn.Read(destination)
+	}
+	size := copy(destination, c.prefix)
+	if c.prefix = c.prefix[size:]; len(c.prefix) == 0 {
+		c.prefix = nil
+	}
+	return size, nil
+}
