@@ -56,7 +56,10 @@ func (c *ClusterStore) loadStoreIDs(ctx context.Context) (ids []uint64, err erro
 	}
 	err = c.runInEpoch(ctx, func(setting Setting, stores []*Store) error {
 		ids = setting.StoreIDs
-		return checkEpochs(ctx, setting, stores)
+		if err := checkEpochs(ctx, setting, stores); err != nil {
+			return err
+		}
+		return c.checkLastWrite(ctx, setting, stores[len(stores)-1])
 	})
 	return ids, err
 }
@@ -133,6 +136,14 @@ func (w *clusterWrite) confirmWrite() error {
 	})
 }
 
+func (w *clusterWrite) confirmCreation() error {
+	err := w.confirmWrite()
+	if err == nil {
+		w.recordWrite()
+	}
+	return err
+}
+
 func (c *ClusterStore) writeMarker(ctx context.Context, key string) error {
 	write, err := c.startWrite(ctx, key)
 	for index := 0; err == nil && index < len(write.stores); index++ {
@@ -141,7 +152,7 @@ func (c *ClusterStore) writeMarker(ctx context.Context, key string) error {
 	if err != nil {
 		return err
 	}
-	return write.confirmWrite()
+	return write.confirmCreation()
 }
 
 // deleteKey starts with the source of the copy, which looks there again after each object.
@@ -188,7 +199,7 @@ func (w *clusterWrite) commit() error {
 			return err
 		}
 	}
-	return w.confirmWrite()
+	return w.confirmCreation()
 }
 
 func (w *clusterWrite) abort() {

@@ -33,6 +33,9 @@ type Config struct {
 	IsBundled bool
 	// Format3Directory is the directory store that this node has used before the Setting, if any.
 	Format3Directory string
+	// LastWrite is the last argument of SaveLastWrite before the start of the node.
+	LastWrite     LastWrite
+	SaveLastWrite func(LastWrite) error
 	// GetWallTime defaults to time.Now.
 	GetWallTime func() time.Time
 	Logger      *slog.Logger

@@ -25,6 +25,7 @@ func newSlowFixture(t *testing.T) (database *testDatabase, link *slowBucket, rel
 	link = &slowBucket{bucket: f.config.Store.bucket, mayContinue: make(chan struct{})}
 	f.config.Store.bucket = link
 	f.uploadRate.Store(1 << 20)
+	f.stoppedTime.Store(new(time.Now()))
 	f.restartNode()
 	database = f.createDatabase("app")
 	database.flushChanges()
@@ -160,7 +161,11 @@ func TestCloneBehindTheBacklogOfANeighborIsAcknowledgedAfterItsUpload(t *testing
 	t.Parallel()
 	source, _, releaseLink := newSlowFixture(t)
 	source.commitRows(makeRows(8, 0, 1, makeRandomValue(3<<20)))
-	client := source.NewClient(kvclient.Config{Sender: retryObserver{source.Cluster, releaseLink}})
+	client := source.NewClient(kvclient.Config{Sender: retryObserver{source.Cluster, func() {
+		// The clone stays late after the neighbor's upload.
+		source.uploadRate.Store(1 << 10)
+		releaseLink()
+	}}})
 	created, err := client.CreateDatabaseFrom(t.Context(), "clone", kv.Header{Budget: storagetest.UnlimitedBudget}, func(yield func([]kv.Pair, error) bool) {
 		for index := range 32 {
 			if !yield([]kv.Pair{{Key: []byte(makeKey(8, index)), Value: []byte(makeRandomValue(64 << 10))}}, nil) {

@@ -43,6 +43,8 @@ type fixture struct {
 	reader    *Reader
 	// timeOffset is added to the wall time.
 	timeOffset atomic.Int64
+	// stoppedTime, if set, replaces the system time, so that the lag does not grow on a slow machine. Each reading adds 1 µs.
+	stoppedTime atomic.Pointer[time.Time]
 	// uploadRate, unless it is zero, replaces the measured one.
 	uploadRate atomic.Int64
 	// isDeposed makes the uploader, but not storage, act as a former leader.
@@ -115,7 +117,12 @@ func (f *fixture) restartNode() {
 	}
 }
 
-func (f *fixture) GetWallTime() time.Time { return time.Now().Add(time.Duration(f.timeOffset.Load())) }
+func (f *fixture) GetWallTime() time.Time {
+	if stopped := f.stoppedTime.Load(); stopped != nil {
+		return stopped.Add(time.Duration(f.timeOffset.Add(int64(time.Microsecond))))
+	}
+	return time.Now().Add(time.Duration(f.timeOffset.Load()))
+}
 
 func (f *fixture) ObserveLeadership(span keys.Span) { f.uploader.Load().ObserveLeadership(span) }
 

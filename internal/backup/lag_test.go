@@ -58,6 +58,7 @@ func (d *testDatabase) commitRowsAndObserve(written rows, release func()) bool {
 func newMeasuredDatabase(t *testing.T) *testDatabase {
 	f := newFixture(t, idleInterval)
 	f.uploadRate.Store(5 << 19)
+	f.stoppedTime.Store(new(time.Now()))
 	return f.createDatabase("app")
 }
 

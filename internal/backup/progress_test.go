@@ -59,9 +59,7 @@ func TestTwoPhaseCommitIsDatedBeforeTheCommitsThatOvertakeIt(t *testing.T) {
 
 func TestRestorableTimePrecedesTheCommitsDuringAGapImage(t *testing.T) {
 	t.Parallel()
-	database := newFixture(t, idleInterval).createDatabase("app")
-	database.flushChanges()
-	database.stopUploader()
+	database, storeIDs := createDatabaseWithoutUploader(t)
 	states := []pastState{database.commitRows(makeRows(8, 0, 1, "in the gap"))}
 	for number := range 2 {
 		database.startNextEpoch(states[number].version)
@@ -73,7 +71,7 @@ func TestRestorableTimePrecedesTheCommitsDuringAGapImage(t *testing.T) {
 		states = append(states, database.commitRows(makeRows(8, 2, 1, "during the image")))
 	}})
 	uploader.node = database.fixture
-	uploader.storeIDs.Store(database.uploader.Load().storeIDs.Load())
+	uploader.storeIDs.Store(&storeIDs)
 	progress, err := uploader.MeasureProgress([]keys.Span{keys.ClusterSpan})
 	require.NoError(t, err)
 	page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), 0)

@@ -36,6 +36,7 @@ func TestCommitIsAcknowledgedAfterTheFirstImageInAnotherStore(t *testing.T) {
 	page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), aboveAllChanges)
 	require.NoError(t, err)
 	require.False(t, database.IsOtherStore(page.State.StoreID))
+	database.flushChanges()
 	database.waitUntilUploaded()
 	require.False(t, database.commitAndObserve(10, 1, database.flushChanges))
 }

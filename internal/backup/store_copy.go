@@ -48,11 +48,15 @@ func copyTombstoneTimes(ctx context.Context, source, target *Store) (writeError 
 	return cmp.Or(err, writeError)
 }
 
+func (s *Store) isExtentKey(key string) bool {
+	return strings.HasPrefix(key, s.makeArchivePrefix()) || strings.HasPrefix(key, s.clusterPrefix+"recent/")
+}
+
 // mirrorKey makes key in target equal to that in source, or absent. Its write can overtake that of a concurrent writer to
 // both stores, so it repeats until source is unchanged afterwards.
 func mirrorKey(ctx context.Context, source, target *Store, key string) error {
 	// An object with extents is never replaced, so its size identifies it.
-	isImmutable := strings.HasPrefix(key, source.makeArchivePrefix()) || strings.HasPrefix(key, source.clusterPrefix+"recent/")
+	isImmutable := source.isExtentKey(key)
 	for {
 		targetDigest, err := digestObject(ctx, target, key, isImmutable)
 		if err != nil {

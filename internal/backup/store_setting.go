@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -72,6 +73,8 @@ type ClusterStore struct {
 	fetchLimiter *rate.Limiter
 	// storesByURL holds a *Store for each URL that has been used.
 	storesByURL sync.Map
+	// lastWrite is nil until it replaces flags.LastWrite.
+	lastWrite atomic.Pointer[LastWrite]
 }
 
 // NewClusterStore makes no request. flags.Store and flags.InitialWindow only initialize the Setting.

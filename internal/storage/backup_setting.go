@@ -16,6 +16,10 @@ func (n *node) followBackupSetting(ctx context.Context, clusterID string) (err e
 	// The operator of a rollback chooses another store to keep the former one unchanged.
 	flags.Logger, flags.RequiresFlagURL = n.logger, n.config.AcceptsOldDisk
 	flags.Format3Directory = n.getRecord().BackupDirectory.Path
+	flags.SaveLastWrite = func(last backup.LastWrite) error { return saveLastBackupWrite(n.config.FS, n.engine.Directory, last) }
+	if flags.LastWrite, err = loadLastBackupWrite(n.config.FS, n.engine.Directory); err != nil {
+		n.logger.Warn("cannot check whether the backup store is an outdated copy", "file", lastBackupWriteFileName, "error", err)
+	}
 	n.storeCoordinator = &backup.StoreCoordinator{ClusterStore: backup.NewClusterStore(flags, clusterID, backup.SettingSource{
 		Cache: n.settings.Cache,
 		Update: func(ctx context.Context, update func(*backup.Setting) error) (clusterconfig.Settings, error) {
