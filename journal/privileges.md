@@ -19,4 +19,8 @@ and keep their hashes. A schema's six bits are converted when they are read.
 **Compared with PostgreSQL 17** in `sqltest/testdata/ddl/access_lists`. The first version differed once: the grantor of default privileges in `public` is the creating role, not the schema's owner.
 The order of items is visible, and follows PostgreSQL: a grant appends, and lists that come from default privileges are sorted by role.
 
+**Regression,** from an independent tester (a model) that compared about 100 scripts with PostgreSQL 17 and 808e25a9. After `GRANT ALL ON t TO owner WITH GRANT OPTION`, `pg_dump` writes
+`REVOKE ALL ON t FROM owner`, so the database could not restore its own dump (test/bugs/sql/dump_with_owner_grant_option_fails). An owner has every grant option anyway, so that one is no longer recorded.
+Refusing it would have broken setup scripts that 808e25a9 accepts. A schema's default grant to the owner could not be revoked either, although that removes no privilege.
+
 **Not built.** Only privileges on schemas are checked, so revoking any other from the owner still gives `0A000`.

@@ -64,11 +64,11 @@ func (h *Header) GetACL(scope ACLScope) ACL {
 	if items, isFound := h.FindACL(scope); isFound {
 		return items
 	}
-	return h.makeInitialACL(scope)
+	return h.MakeInitialACL(scope)
 }
 
-// makeInitialACL is empty for a schema's default privileges, which only add to the database's.
-func (h *Header) makeInitialACL(scope ACLScope) ACL {
+// MakeInitialACL is empty for a schema's default privileges, which only add to the database's.
+func (h *Header) MakeInitialACL(scope ACLScope) ACL {
 	if scope.CreatorOID != 0 && h.OID != DatabaseOID {
 		return nil
 	}
@@ -85,7 +85,7 @@ func (h *Header) SetACL(scope ACLScope, items ACL) {
 		return
 	}
 	h.ACLs = slices.DeleteFunc(slices.Clone(h.ACLs), func(stored StoredACL) bool { return stored.ACLScope == scope })
-	if scope == (ACLScope{Kind: scope.Kind}) || !slices.Equal(items, h.makeInitialACL(scope)) {
+	if scope == (ACLScope{Kind: scope.Kind}) || !slices.Equal(items, h.MakeInitialACL(scope)) {
 		h.ACLs = append(h.ACLs, StoredACL{scope, items})
 	}
 }

@@ -223,7 +223,9 @@ func (c *privilegeChange) applyToList(header *catalog.Header, scope catalog.ACLS
 	privileges &= scope.Kind.GetPrivileges()
 	for _, grantee := range c.grantees {
 		item := catalog.ACLItem{Grantee: grantee, Grantor: cmp.Or(scope.CreatorOID, header.GetOwner()), Privileges: privileges}
-		if c.statement.GrantOption {
+		isImplicit := grantee == catalog.UserRoleOID && scope.Kind != catalog.ACLSchema && scope.Kind != catalog.ACLColumn
+		// An owner has every grant option. If one were recorded, a dump would revoke the privilege before granting it again.
+		if c.statement.GrantOption && !isImplicit {
 			item.GrantOptions = privileges
 		}
 		switch {
@@ -234,7 +236,7 @@ func (c *privilegeChange) applyToList(header *catalog.Header, scope catalog.ACLS
 			continue
 		case c.statement.GrantOption:
 			item.Privileges = 0
-		case grantee == catalog.UserRoleOID && scope.Kind != catalog.ACLSchema && scope.Kind != catalog.ACLColumn:
+		case isImplicit && len(header.MakeInitialACL(scope)) > 0:
 			return sqlstate.Unsupportedf("revoking a privilege from the database's owner")
 		}
 		items = items.Revoke(item)
