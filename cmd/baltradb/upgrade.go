@@ -39,6 +39,9 @@ func describeUpgradeStep(status adminapi.UpgradeStatus) string {
 	switch {
 	case status.ActiveVersion == status.TargetVersion:
 		return "No node supports a higher one."
+	case len(status.BlockingNodeIDs) > 0 && status.RequiredVersion > status.ActiveVersion:
+		return fmt.Sprintf("A finalization was interrupted, so there is no rollback. Repeat `baltradb upgrade finalize` once nodes %v run and support version %d.",
+			status.BlockingNodeIDs, status.TargetVersion)
 	case len(status.BlockingNodeIDs) > 0:
 		return fmt.Sprintf("Nodes %v are down or do not support version %d.", status.BlockingNodeIDs, status.TargetVersion)
 	case status.RequiredVersion > status.ActiveVersion:
