@@ -21,7 +21,7 @@ With `sale` holding the regions `a` and `b`, PostgreSQL 17 gave these rows:
 | `SELECT DISTINCT 7 k, count(*) FROM sale GROUP BY ROLLUP (k, region) ORDER BY 2` | `(7, 1), (NULL, 2)` | `(7, 1), (7, 2)` |
 | `SELECT 7 k, region FROM sale GROUP BY ROLLUP (k, region) ORDER BY k NULLS FIRST, region` | `(NULL, NULL)` is third | It is fourth |
 
-The number of distinct rows and the size of a partition differ too (test/bugs/sql/rollup_constant_key_is_distinct, an expected failure). A refusal would have to exempt `CREATE VIEW`, so the
+The number of distinct rows and the size of a partition differ too (test/bugs/sql/rollup_constant_key_is_distinct, for which PostgreSQL 18.6 gives the same result as baltradb). A refusal would have to exempt `CREATE VIEW`, so the
 difference would remain, and it would fail queries for which b8828e1 gives the standard's result.
 
 **Tests.** test/bugs/sql/constant_grouping_key_nulls_other_constants, `TestSQL/query/constant_grouping_keys`,

@@ -11,4 +11,4 @@ The cost is a round trip for each row, so it grows with the distance to storage.
 
 Two other ways were not tried. Unused values cannot be returned once another session has taken a later one. Checking rows before the allocation cannot cover a constraint that reads the value.
 
-**Test.** test/bugs/sql/failed_insert_skips_more_sequence_values, expected to fail.
+**Test.** test/bugs/sql/failed_insert_skips_more_sequence_values asserts this as a documented difference. PostgreSQL promises no size of a gap, and leaves the same one if a sort precedes the insert.

@@ -16,7 +16,7 @@ before each `COMMIT` then got `54000` after 1,000 iterations, and that such a cu
 
 **Cost.** A routine that fetches from a cursor of `OPEN` after a `COMMIT` gets PostgreSQL's `34000`.
 
-**Open.** At `COMMIT`, PostgreSQL computes a loop's cursor again from its first row if its plan can scan backward (test/bugs/sql/routine_cursor_is_not_recomputed_at_commit).
+**Documented difference.** At `COMMIT`, PostgreSQL computes a loop's cursor again from its first row if its plan can scan backward (test/bugs/sql/routine_cursor_is_not_recomputed_at_commit).
 That cannot be copied without PostgreSQL's planner. A loop that commits over `SELECT nextval('s') FROM t WHERE id > 0`, with three rows, took four values under a sequential or index scan, and three under a bitmap scan.
 Here it always takes three.
 
