@@ -27,9 +27,9 @@ import (
 // those storage nodes, which in a small cluster have no other witness. See journal/bugs/old-disk-votes.md.
 const (
 	witnessNodeCount = 3
-	// startWitnessNodeCount also covers the nodes that were witnesses while older ones were down.
-	startWitnessNodeCount = 3 * witnessNodeCount
-	witnessInterval       = time.Second
+	// maxWitnessNodeCount also covers the nodes that were witnesses while older ones were down.
+	maxWitnessNodeCount = 3 * witnessNodeCount
+	witnessInterval     = time.Second
 	// witnessTimeout bounds the wait of a starting node for its peers and the backup store. It covers two announcements of a query node.
 	witnessTimeout = 2*control.AnnounceInterval + 500*time.Millisecond
 	// A starting node asks every startWitnessInterval, and looks every startPollInterval whether its wait is over.
@@ -54,6 +54,8 @@ type witness struct {
 	savedVersion           []byte
 	refreshTime            time.Time
 	isExchanging, wasAsked atomic.Bool
+	// hasVersion means that the witness may remember a version. It would confirm every later disk with that, so it is kept up to date.
+	hasVersion atomic.Bool
 	// isRequired means that the witness has contradicted the disk, so the start waits for wasAsked beyond witnessTimeout.
 	isRequired atomic.Bool
 }
@@ -170,17 +172,19 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 	for witnessesByStart := map[uint64]*witness{}; ; {
 		previous := witnessesByStart
 		witnessesByStart = map[uint64]*witness{}
-		members, interval := n.listWitnessNodes(), witnessInterval
-		if time.Now().Before(deadline) {
-			members, interval = n.gossip.GetView().ListOldestPerDomain(startWitnessNodeCount), startWitnessInterval
+		isStarting, interval := time.Now().Before(deadline), witnessInterval
+		if isStarting {
+			interval = startWitnessInterval
 		}
-		for index, member := range members {
-			witnessesByStart[member.StartID] = previous[member.StartID]
-			if previous[member.StartID] == nil {
-				witnessesByStart[member.StartID] = n.newNodeWitness(member)
+		for index, member := range n.gossip.GetView().ListOldestPerDomain(maxWitnessNodeCount) {
+			asked := previous[member.StartID]
+			if asked == nil {
+				asked = n.newNodeWitness(member)
 			}
-			// A node that received only the version at the start would later confirm any disk of this start.
-			n.startWitnessExchange(ctx, witnessesByStart[member.StartID], index < witnessNodeCount)
+			witnessesByStart[member.StartID] = asked
+			if savesVersion := index < witnessNodeCount || asked.hasVersion.Load(); savesVersion || isStarting || !asked.wasAsked.Load() {
+				n.startWitnessExchange(ctx, asked, savesVersion)
+			}
 		}
 		if storeWitness != nil {
 			n.startWitnessExchange(ctx, storeWitness, true)
@@ -233,6 +237,9 @@ func (n *node) exchangeDiskVersion(ctx context.Context, asked *witness, version 
 	remembered, err := asked.load(ctx)
 	if err != nil {
 		return err
+	}
+	if version != nil || len(slices.Concat(remembered...)) > 0 {
+		asked.hasVersion.Store(true)
 	}
 	for _, earlier := range remembered {
 		result := make(chan bool, 1)
@@ -335,15 +342,19 @@ func (t *diskVersionTable) handleSave(_ context.Context, versions control.DiskVe
 	return control.None{}, nil
 }
 
-// exchangeWithQueryNode keeps what a query node remembers, and returns what it should remember of members.
+// exchangeWithQueryNode keeps what a query node remembers, and returns the latest versions of those nodes and of members.
 func (t *diskVersionTable) exchangeWithQueryNode(remembered control.DiskVersions, members []membership.Member) control.DiskVersions {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	maps.Copy(t.relayed, remembered)
 	versions := control.DiskVersions{}
+	nodeIDs := slices.Collect(maps.Keys(remembered))
 	for _, member := range members {
-		if version := t.saved[member.NodeID]; version != nil {
-			versions[member.NodeID] = version
+		nodeIDs = append(nodeIDs, member.NodeID)
+	}
+	for _, nodeID := range nodeIDs {
+		if version := t.saved[nodeID]; version != nil {
+			versions[nodeID] = version
 		}
 	}
 	return versions

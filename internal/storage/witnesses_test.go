@@ -2,10 +2,12 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -107,6 +109,39 @@ func TestQueryNodeExposesARestoredVolume(t *testing.T) {
 		})
 	})
 	harness.WaitUntil(t, "the node refuses to vote", func() bool { return log.containsText("or a query node saw") })
+}
+
+func TestQueryNodeFollowsDiskVersionOfFormerWitness(t *testing.T) {
+	c := startCluster(t, witnessNodeCount+1, "", placement.Config{RangesPerNode: -1})
+	var nodes []control.Node
+	harness.WaitUntil(t, "all nodes are live", func() bool {
+		nodes, _ = c.client.ListNodes(t.Context())
+		nodes = slices.DeleteFunc(nodes, func(node control.Node) bool { return node.Role != control.RoleStorage || !node.IsLive })
+		return len(nodes) == len(c.configs)
+	})
+	slices.SortFunc(nodes, func(a, b control.Node) int { return cmp.Compare(a.NodeID, b.NodeID) })
+	c.client.AnnounceQueryNode("127.0.0.1:5432", "query")
+	endpoint := rpc.NewEndpoint(rpc.Config{})
+	defer endpoint.Close()
+	endpoint.SetIdentity(c.client.GetIdentity().ClusterID, 0)
+	waitForRelayedVersion := func(holders []control.Node, subject control.Node, bootCount byte) {
+		harness.WaitUntil(t, fmt.Sprintf("the query node relays start %d of node %d", bootCount, subject.NodeID), func() bool {
+			return slices.ContainsFunc(holders, func(holder control.Node) bool {
+				versions, err := loadDiskVersionsProcedure.CallNode(t.Context(), endpoint, holder.Address, 0, subject.NodeID)
+				return err == nil && bytes.HasPrefix(versions[1], []byte{bootCount})
+			})
+		})
+	}
+	oldest, youngest := nodes[0], nodes[witnessNodeCount]
+	oldestIndex, youngestIndex := slices.Index(c.control.JoinAddresses, oldest.Address), slices.Index(c.control.JoinAddresses, youngest.Address)
+	waitForRelayedVersion(nodes, oldest, 1)
+	c.stops[oldestIndex]()
+	waitForRelayedVersion(nodes[1:], youngest, 1)
+	c.startNode(oldestIndex)
+	waitForRelayedVersion(nodes, oldest, 2)
+	c.stops[youngestIndex]()
+	c.startNode(youngestIndex)
+	waitForRelayedVersion(nodes, youngest, 2)
 }
 
 func TestLogWithoutAnEngineIsRefused(t *testing.T) {
