@@ -57,5 +57,13 @@ The first draft took the oldest job in the uploader's queue. That is ahead of th
 now comes from the replicated `PendingTime`, and is unknown while a database or a tombstone is missing. The API first has a majority confirm each leader, and then asks those leaders.
 
 Reading the code for this found one way for `PendingTime` to be ahead: a two-phase commit was dated at its decision, after commits with higher versions, and an extent that ended with it
-advanced `PendingTime` past those. It now gets the time of the first commit that overtakes it. The image that closes a gap is still dated just after its version is read, so for one upload
-the value can be ahead by that interval.
+advanced `PendingTime` past those. It now gets the time of the first commit that overtakes it. The image that closes a gap [ends at an empty change](bugs/restorable-through-is-ahead-after-gap.md) for the same reason.
+
+## After an independent test
+
+The exemption had no bound across databases, and [now has one](bugs/small-backlogs-exceed-link.md).
+
+A test that holds a staged commit at a lag of 6 s had been changed to 8 s. The forecast lacked the resolution of intents, which precedes such a commit's export. It now adds 1 s for that, and the test
+has its former limit. That second is an estimate, not a measurement.
+
+Three lag tests failed under the race detector on a busy machine. One let real time add to the lag, so the fixtures now stop their wall clock. Two assumed that a wait ends only with the commit's own upload.

@@ -45,7 +45,15 @@ The first marker had no nonce. Two nodes that initialize different directories w
 
 A copy gives tombstones of storage format 2 a new modification time, which is their only date. The copy therefore writes that date to `deletion-times/`.
 
+An independent tester (a model) changed the store 36 times under load, with crashes, pauses, outages and concurrent commands, and found no loss that way. Directed cases showed these:
+
+- The epoch marker does not replace [the look for the last object](bugs/outdated-copy-of-store-is-trusted.md), which is back.
+- An absolute URL [ties a copied `dev` directory to its original](bugs/copied-dev-directory-uses-original-store.md).
+- [Concurrent and successive commands](bugs/overlapping-store-changes-leave-wrong-markers.md) left wrong markers.
+- A query node [decided at its start](bugs/query-node-without-store-confirms-deletion.md) whether the cluster had a store.
+- An upgrade refused every empty store, although 808e25a9 started a backup in one. Only a missing mount loses data there, so the refusal now applies to the path in that release's node record.
+
 ## Cost and limits
 
-Each write and each listing adds one HEAD request. The listing of identities and the look for the last object every 4 s are gone, as is one fsync per upload.
+Each write and each listing adds one HEAD request. The listing of identities every 4 s is gone.
 One node copies the store, 16 objects at a time; that has not been measured on a large store. While it copies, a failure of either store fails the uploads, until the operator cancels the change.

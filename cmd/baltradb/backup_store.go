@@ -45,8 +45,8 @@ func formatBackupStore(store adminapi.BackupStore) [][]any {
 	if store.NextURL != "" {
 		rows = append(rows, []any{"next_url", store.NextURL})
 	}
-	if store.UnsealedURL != "" {
-		rows = append(rows, []any{"unsealed_url", store.UnsealedURL})
+	for _, url := range store.UnsealedURLs {
+		rows = append(rows, []any{"unsealed_url", url})
 	}
 	return rows
 }
@@ -56,7 +56,7 @@ type setStoreCommand struct {
 	URL           string        `arg:"" optional:"" env:"-" help:"The new store, in the form of --backup-url. The current one cancels a copy."`
 	RestoreWindow time.Duration `env:"-" placeholder:"DURATION" help:"How far back a database can be restored to any time. Default: unchanged."`
 	AbandonFormer bool          `env:"-" xor:"method" help:"Copy nothing, as when the former store is lost. Every database is uploaded again, and earlier snapshots and times cannot be restored."`
-	Moved         bool          `env:"-" xor:"method" help:"URL is a new name or location of the current store."`
+	Moved         bool          `env:"-" xor:"method" help:"URL is a new name or a copy of the current store. A possible copy gets every database again."`
 }
 
 func (c *setStoreCommand) Run(ctx context.Context, client *adminapi.Client) (err error) {

@@ -39,7 +39,7 @@ func (s *server) getBackupStatus(ctx context.Context, _ *struct{}) (*body[admina
 
 func convertBackupSetting(setting backup.Setting) adminapi.BackupStore {
 	return adminapi.BackupStore{
-		URL: setting.URL, Epoch: setting.Epoch, RestoreWindowSeconds: int64(setting.Window.Seconds()), NextURL: setting.NextURL, UnsealedURL: setting.UnsealedURL,
+		URL: setting.URL, Epoch: setting.Epoch, RestoreWindowSeconds: int64(setting.Window.Seconds()), NextURL: setting.NextURL, UnsealedURLs: setting.UnsealedURLs,
 	}
 }
 

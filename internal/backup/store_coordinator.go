@@ -103,12 +103,14 @@ func (c *StoreCoordinator) runStep(ctx context.Context, node Node, setting Setti
 			return err
 		}
 		next.IsCopied = true
-	case setting.UnsealedURL != "" && time.Since(c.lastSealTime) > sealRetryInterval:
+	case len(setting.UnsealedURLs) > 0 && time.Since(c.lastSealTime) > sealRetryInterval:
 		c.lastSealTime = time.Now()
-		if !c.trySealing(ctx, setting) {
-			return nil
+		next.UnsealedURLs = nil
+		for _, url := range setting.UnsealedURLs {
+			if !c.trySealing(ctx, setting, url) {
+				next.addUnsealedURL(url)
+			}
 		}
-		next.UnsealedURL = ""
 	default:
 		return c.fenceReplacedDirectory(ctx, setting, source)
 	}
@@ -131,7 +133,11 @@ func (c *StoreCoordinator) followBundledStore(ctx context.Context, setting Setti
 		return setting, nil
 	}
 	next := setting
-	for _, url := range []*string{&next.URL, &next.NextURL, &next.UnsealedURL} {
+	next.UnsealedURLs = slices.Clone(setting.UnsealedURLs)
+	if index := slices.Index(next.UnsealedURLs, setting.BundledURL); index >= 0 {
+		next.UnsealedURLs[index] = c.getFlagURL()
+	}
+	for _, url := range []*string{&next.URL, &next.NextURL} {
 		if *url != "" && *url == setting.BundledURL {
 			*url = c.getFlagURL()
 		}
@@ -181,10 +187,8 @@ func (c *StoreCoordinator) settleEpoch(ctx context.Context, setting Setting, sto
 			return err
 		}
 	}
-	if setting.NextURL == "" {
-		if err := stores[0].adoptIdentity(ctx, setting.StoreIDs); err != nil {
-			return err
-		}
+	if err := stores[len(stores)-1].adoptIdentity(ctx, setting.StoreIDs); err != nil {
+		return err
 	}
 	c.fencedEpoch, c.lastSettlementTime, c.lastSealTime = setting.Epoch, time.Now(), time.Time{}
 	return nil
@@ -211,7 +215,8 @@ func (s *Store) adoptIdentity(ctx context.Context, ids []uint64) error {
 // switchStore seals source while it still gets every write, so a restore never accepts a store that lacks one.
 func (c *StoreCoordinator) switchStore(ctx context.Context, setting Setting, source, target *Store) error {
 	next := setting.makeNextEpoch()
-	next.URL, next.UnsealedURL = setting.NextURL, setting.URL
+	next.URL = setting.NextURL
+	next.addUnsealedURL(setting.URL)
 	if err := target.checkEpoch(ctx, setting); err != nil {
 		return err
 	} else if err := target.writeMarker(ctx, target.clusterPrefix+copiedMarkerName); err != nil {
@@ -226,11 +231,11 @@ func (c *StoreCoordinator) switchStore(ctx context.Context, setting Setting, sou
 	return c.replaceSetting(ctx, setting, next)
 }
 
-// trySealing reports no error, since an abandoned store may be lost. The status of the backup shows Setting.UnsealedURL.
-func (c *StoreCoordinator) trySealing(ctx context.Context, setting Setting) bool {
+// trySealing reports no error, since an abandoned store may be lost. The status of the backup shows Setting.UnsealedURLs.
+func (c *StoreCoordinator) trySealing(ctx context.Context, setting Setting, url string) bool {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	former, err := c.openStore(ctx, setting.UnsealedURL)
+	former, err := c.openStore(ctx, url)
 	if err != nil {
 		return false
 	}

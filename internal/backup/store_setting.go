@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -39,12 +40,18 @@ type Setting struct {
 	// NextURL also gets every write, while the objects of URL are copied to it. IsCopied makes the change irrevocable.
 	NextURL  string `json:",omitempty"`
 	IsCopied bool   `json:",omitempty"`
-	// UnsealedURL is a former store that may still lack its seal, or have an epoch marker.
-	UnsealedURL string `json:",omitempty"`
+	// UnsealedURLs are the former stores that may still lack their seal, or have an epoch marker.
+	UnsealedURLs []string `json:",omitempty"`
 	// RootInode is that of a directory store at the start of the epoch. A copy that takes its path starts another epoch.
 	RootInode uint64 `json:",omitempty"`
 	// BundledURL is the last known path of a store with Config.IsBundled. A copy of the cluster must not access that path.
 	BundledURL string `json:",omitempty"`
+}
+
+func (s *Setting) addUnsealedURL(url string) {
+	if !slices.Contains(s.UnsealedURLs, url) {
+		s.UnsealedURLs = append(slices.Clip(s.UnsealedURLs), url)
+	}
 }
 
 // listWrittenURLs puts URL last, so that NextURL has every object that a reader finds in URL, or gets it by the copy.

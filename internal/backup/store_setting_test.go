@@ -113,7 +113,7 @@ func TestEveryStepOfAChangeLeavesOnlyCompleteStoresRestorable(t *testing.T) {
 		require.Equal(t, database.expected, exportRows(t, target, "app"))
 		f.runSteps(1)
 	}
-	require.Empty(t, f.coordinator.GetSetting().UnsealedURL)
+	require.Empty(t, f.coordinator.GetSetting().UnsealedURLs)
 	require.NoError(t, os.Rename(f.directory, f.directory+".removed"))
 	database.requireStates(states...)
 	require.Zero(t, f.uploader.Load().GetStatistics().GapCount)
@@ -293,4 +293,14 @@ func (s *Store) deleteStoreIDs(ctx context.Context, ids []uint64) (err error) {
 		err = errors.Join(err, ignoreMissingObject(s.deleteKey(ctx, s.makeIdentityKey(id))))
 	}
 	return err
+}
+
+func TestEveryAbandonedStoreIsSealed(t *testing.T) {
+	t.Parallel()
+	f, _ := newSettingFixture(t)
+	require.NoError(t, f.setStore(t.TempDir(), ChangeByAbandoning))
+	require.NoError(t, f.setStore(t.TempDir(), ChangeByCopy))
+	f.runSteps(4)
+	require.ErrorIs(t, f.openDirectory(f.directory).CheckRestorable(t.Context()), ErrSealedStore)
+	require.Empty(t, f.coordinator.GetSetting().NextURL)
 }

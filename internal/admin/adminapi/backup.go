@@ -24,11 +24,11 @@ func (c *Client) GetBackupStatus(ctx context.Context) (BackupStatus, error) {
 
 // BackupStore is the cluster's backup setting.
 type BackupStore struct {
-	URL                  string `json:"url" doc:"Empty if the cluster has no backup."`
-	Epoch                uint64 `json:"epoch"`
-	RestoreWindowSeconds int64  `json:"restore_window_seconds"`
-	NextURL              string `json:"next_url,omitempty" doc:"The store to which the backup is being copied."`
-	UnsealedURL          string `json:"unsealed_url,omitempty" doc:"A former store that the cluster has not yet reached to seal it."`
+	URL                  string   `json:"url" doc:"Empty if the cluster has no backup."`
+	Epoch                uint64   `json:"epoch"`
+	RestoreWindowSeconds int64    `json:"restore_window_seconds"`
+	NextURL              string   `json:"next_url,omitempty" doc:"The store to which the backup is being copied."`
+	UnsealedURLs         []string `json:"unsealed_urls,omitempty" doc:"Former stores that the cluster has not yet reached to seal them."`
 }
 
 // BackupStoreChange keeps the current value of an omitted field.

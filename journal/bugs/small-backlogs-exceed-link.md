@@ -1,0 +1,11 @@
+# Many small backlogs exceeded the link
+
+**Found by** its author in the code, and reproduced by an independent tester (a model).
+
+**How it showed.** 24 databases each committed 800 kB over a link of 1 MB/s. 11 s later the store lacked the last commits of over half of them. 808e25a9 has this bug too.
+
+**Cause.** A backlog of up to 1 MiB never waited, and one of up to 256 KiB did not count toward the link.
+
+**Fix.** Backlogs count from 64 KiB on. They are exempt only while the node's other small ones take at most 4 s, so a large neighbor alone holds none of them. Those up to 64 KiB still have no bound in total.
+
+**Tests.** test/bugs/backup/small_commits_of_many_databases_exceed_link.
