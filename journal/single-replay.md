@@ -20,11 +20,12 @@ answer. No digest can decide this: a constant row with an old ID is wrong if the
 ## Decision
 
 A replay makes one pass, reads the clock again, and fails with the `40P01` or `40001` that caused it if any output differs. A conflict or deadlock within the pass still starts it again.
-It repeats a sequence value in three cases, none of which depends on what the client has seen:
+It repeats a sequence value in two cases, neither of which depends on what the client has seen:
 
 - The sequence has issued no other value since, so no commit has a later one.
 - The replay has not read, locked or written anything yet. PostgreSQL would also have taken this value before any wait. An earlier write now counts, because an insert can wait for its key.
-- The block has called `setval` on that sequence. A replay does not repeat `setval`, so a new value could follow a later assignment. Such a sequence has no order to keep.
+
+A third case, a sequence on which the block had called `setval`, was a wrong guess: such a sequence [can have an order to keep](bugs/replay-stores-outdated-order.md).
 
 This deletes the search, and the hashing of every row that a block reads or inserts.
 

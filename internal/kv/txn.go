@@ -125,6 +125,8 @@ type LockControl interface {
 	SetClientWait(isWaiting bool)
 	// HasMetWriter reports whether the last locking read returned a value whose commit was still in flight.
 	HasMetWriter() bool
+	// IsVerified reports whether every read holds at a confirmed, durable snapshot, and every condition has been checked.
+	IsVerified() bool
 }
 
 // Patcher updates a row without reading it.

@@ -69,7 +69,11 @@ func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions
 	} else if options.Lock.GetStrength() == kv.ForKeyShare {
 		call.deriver.Predicate = fields.ExistencePredicate
 	}
-	return call.executeReads(ctx, reads)
+	results, err = call.executeReads(ctx, reads)
+	if options.Lock.LocksRows() {
+		t.rows.recordFoundRows(results)
+	}
+	return results, err
 }
 
 func (c *readCall) executeReads(ctx context.Context, reads []kv.Read) (results []kv.Result, err error) {
@@ -108,6 +112,11 @@ func (c *readCall) executeReads(ctx context.Context, reads []kv.Read) (results [
 		*c.SeenAt = t.snapshot
 	}
 	return results, err
+}
+
+// IsVerified implements kv.Txn.
+func (t *txn) IsVerified() bool {
+	return t.hasConfirmedSnapshot() && !t.isProvisional && !t.mayBeStale && len(t.conditions.pending) == 0
 }
 
 // isRestrictionTimeout reports whether err is the lock_timeout of a wait that PostgreSQL lacks.

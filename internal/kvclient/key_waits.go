@@ -59,14 +59,21 @@ func (w *lockWait) continueLockWait(request *message.Request, response *message.
 // then sends request again. No request queues behind the span in the meantime.
 func (w *lockWait) retryAfterKeyWaits(ctx context.Context, request *message.Request, response *message.Response) error {
 	t := w.txn
+	if request.Locker == nil || !request.Locker.HasBulkWrite() {
+		return message.StatusIdleHolder
+	}
 	for {
 		contested, err := w.findContestedWrite(ctx, request)
 		if err != nil {
 			return err
-		} else if contested == nil {
-			return message.StatusIdleHolder
 		}
 		locker := *request.Locker
+		if contested == nil {
+			// Home can now terminate the holder, and otherwise fails the request without another wait.
+			checked := *request
+			checked.Locker, locker.HasCheckedKeys = &locker, true
+			return w.sendRequest(ctx, t.database.prefix, &checked, response)
+		}
 		locker.Locks = []message.Lock{*contested}
 		wait := message.Request{Body: &message.Acquire{}, Locker: &locker, Snapshot: t.snapshot, LockTimeout: request.LockTimeout}
 		if err := w.sendRequest(ctx, t.database.prefix, &wait, new(message.Response)); err != nil {
@@ -81,31 +88,26 @@ func (w *lockWait) retryAfterKeyWaits(ctx context.Context, request *message.Requ
 // findContestedWrite returns the lock of a written key within a span of request that another transaction's lock excludes, or nil.
 func (w *lockWait) findContestedWrite(ctx context.Context, request *message.Request) (*message.Lock, error) {
 	t := w.txn
-	if request.Locker == nil {
-		return nil, nil
-	}
-	spanLocks := slices.DeleteFunc(slices.Clone(request.Locker.Locks), func(lock message.Lock) bool { return !lock.Mode.IsWrite() || lock.Span.IsPoint() })
-	if len(spanLocks) == 0 {
-		return nil, nil
-	}
-	var listing message.Response
-	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.ListLocks{}}, &listing); err != nil {
-		return nil, err
-	}
-	for _, owner := range listing.Details.LockOwners {
-		for _, held := range owner.Locker.Locks {
-			index := slices.IndexFunc(spanLocks, func(lock message.Lock) bool { return held.Span.IsWithin(lock.Span) })
-			if index < 0 || owner.TxnID == request.TxnID || !held.Span.IsPoint() || held.Mode.IsRead() || held.Mode > message.ModeWrite {
-				continue
-			}
-			write, err := t.writes.findWrite(held.Span.Start, 0)
-			if err != nil {
+	for _, requested := range request.Locker.Locks {
+		for remaining := requested.Span; requested.IsBulkWrite(); {
+			var listing message.Response
+			if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.ListLocks{Span: remaining}}, &listing); err != nil {
 				return nil, err
-			} else if write != nil && (write.value == nil || held.Mode >= message.ModeRowShare) {
-				contested := spanLocks[index]
-				contested.Span, contested.After = held.Span, fields.Summarize(write.value)
-				return &contested, nil
 			}
+			if listing.Details == nil || len(listing.Details.LockOwners) == 0 {
+				break
+			}
+			page := listing.Details.LockOwners[0].Locker.Locks
+			for _, held := range page {
+				write, err := t.writes.findWrite(held.Span.Start, 0)
+				if err != nil {
+					return nil, err
+				} else if write != nil && (write.value == nil || held.Mode >= message.ModeRowShare) {
+					requested.Span, requested.After = held.Span, fields.Summarize(write.value)
+					return &requested, nil
+				}
+			}
+			remaining.Start = append(slices.Clip(page[len(page)-1].Span.Start), 0)
 		}
 	}
 	return nil, nil

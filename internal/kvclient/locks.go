@@ -125,7 +125,7 @@ func (t *txn) DescribeQuery(parameters []byte) {
 func (t *txn) MarkIdle() {
 	t.rows.collectUnusedKeys()
 	t.publishLocks()
-	t.lease.setIdle(true, t.rows.unusedKeys)
+	t.lease.setIdle(true, t.rows.listUnusedLocks())
 }
 
 // SetLockTimeout implements kv.Txn.

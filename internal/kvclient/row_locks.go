@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -20,6 +21,8 @@ type rowLocks struct {
 	// unusedKeys is the next message.Heartbeat.UnusedKeys, and unusedRowKeys has the lockedRow.rowKey of each.
 	unusedKeys    []keys.Span
 	unusedRowKeys [][]byte
+	// usedIndexes are those in which the transaction has locked an existing row or written.
+	usedIndexes message.IndexSet
 }
 
 // lockedRow is a row that the current statement has locked and may write.
@@ -97,6 +100,31 @@ func (r *rowLocks) collectUnusedKeys() {
 	}
 }
 
+// recordFoundRows follows every read that locks rows, even if an escalated lock has covered it.
+func (r *rowLocks) recordFoundRows(results []kv.Result) {
+	for index := range results {
+		for _, pair := range results[index].Pairs {
+			r.markIndexUsed(pair.Key)
+			r.markIndexUsed(pair.GetRowKey())
+		}
+	}
+}
+
+func (r *rowLocks) markIndexUsed(key []byte) {
+	r.usedIndexes |= message.MakeIndexSet(keys.Span{Start: key})
+}
+
+// listUnusedLocks returns unusedKeys, and the spans of the escalated row locks that stand only for absent rows.
+func (r *rowLocks) listUnusedLocks() []keys.Span {
+	unused := slices.Clip(r.unusedKeys)
+	for _, held := range r.txn.locks.heldSpans.wide {
+		if held.Mode == message.ModeRow && message.MakeIndexSet(held.Span)&r.usedIndexes == 0 {
+			unused = append(unused, held.Span)
+		}
+	}
+	return unused
+}
+
 func (r *rowLocks) setSummary(key, value, rowKey []byte) {
 	if row, isLocked := r.lockedRows[string(key)]; isLocked {
 		row.summary, row.rowKey = fields.Summarize(value), bytes.Clone(rowKey)
@@ -123,6 +151,7 @@ func (r *rowLocks) trackWrite(key []byte, added *version, isAbsent bool) error {
 	t := r.txn
 	l := &t.locks
 	l.writeAttempt = max(l.writeAttempt, writeTried)
+	r.markIndexUsed(key)
 	if !t.locks.needsWriteLocks() {
 		return nil
 	}

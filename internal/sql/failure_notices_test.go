@@ -35,6 +35,8 @@ func TestTimeoutKeepsVerifiedNotices(t *testing.T) {
 	require.Equal(t, []string{"before", "after", "55P03"},
 		runQuery("DO $$ BEGIN UPDATE batch SET id = 2; RAISE NOTICE 'before'; COMMIT; RAISE NOTICE 'after'; LOCK TABLE locked; END $$"))
 	require.Equal(t, []string{"2", "55P03"}, runQuery("DO $$ BEGIN RAISE NOTICE '%', (TABLE batch); LOCK TABLE locked; END $$"))
+	require.Equal(t, []string{"updated", "55P03"},
+		runQuery("DO $$ BEGIN PERFORM FROM batch; UPDATE batch SET id = 3; RAISE NOTICE 'updated'; LOCK TABLE locked; END $$"))
 	runQuery("SET statement_timeout = '1s'")
 	require.Equal(t, []string{"started", "57014"}, runQuery("DO $$ BEGIN RAISE NOTICE 'started'; PERFORM pg_sleep(60); END $$"))
 }

@@ -54,6 +54,31 @@ func TestReplayRenewsValuesThatTheClientHasNotSeen(t *testing.T) {
 	})
 }
 
+func TestReplayRenewsStatementTimestamps(t *testing.T) {
+	app, other := startShop(t)
+	app.Run("CREATE TABLE event (name text, created_at timestamptz DEFAULT statement_timestamp()); INSERT INTO product VALUES (2, 10, 0)")
+	app.Run("BEGIN")
+	app.Run("UPDATE product SET sold = sold + 1 WHERE id = 1 RETURNING statement_timestamp()")
+	app.Run("INSERT INTO event VALUES ('app'); INSERT INTO event VALUES ('app')")
+	require.Empty(t, replayAfterCommit(t, app, other, "INSERT INTO event VALUES ('other')"))
+	app.Run("COMMIT")
+	require.Equal(t, "other app app", app.Run("SELECT string_agg(name, ' ' ORDER BY created_at) FROM event"))
+	require.Equal(t, "2", app.Run("SELECT count(DISTINCT created_at) FROM event"))
+}
+
+func TestReplayFailsAfterAValueOfASetSequenceBecomesOutdated(t *testing.T) {
+	const insert = "INSERT INTO purchase DEFAULT VALUES"
+	for otherStatement, expected := range map[string]string{insert: "40P01", "SELECT 1": ""} {
+		for _, isCalled := range []bool{false, true} {
+			app, other := startShop(t)
+			app.Run("INSERT INTO product VALUES (2, 10, 0)")
+			app.Run("BEGIN")
+			app.Run(fmt.Sprintf("UPDATE product SET sold = sold + 1 WHERE id = 1; %s; SELECT setval('purchase_id_seq', 100, %t); %[1]s", insert, isCalled))
+			require.Equal(t, expected, replayAfterCommit(t, app, other, otherStatement), "%s, is_called %t", otherStatement, isCalled)
+		}
+	}
+}
+
 func TestReplayStoresNoOutdatedValueWithNewerData(t *testing.T) {
 	for name, statements := range map[string]string{
 		"another balance": fmt.Sprintf(appendEntry, 10),

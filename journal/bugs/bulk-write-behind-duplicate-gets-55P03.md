@@ -10,9 +10,13 @@
 
 **Fix.** After those 5 s the coordinator lists the locks. If one excludes a key that it writes, it waits for that key alone, under the same `lock_timeout`, and then repeats its request. This covers blocks too.
 
-**Cost.** Two requests after a wait of 5 s.
+**Two gaps,** which an independent tester (a model) reproduced. The listing had only a holder's first 256 locks, so it now returns those of the requested span in pages.
+And a holder that had already idled for 30 s ended with `25P03` before the coordinator could check. Home now terminates it only for a request that states that its keys have been checked.
 
-**What remains.** These were read in the code, and not reproduced. The wait still ends with `55P03` if the key is not among the holder's first 256 locks, or if the holder's own lock covers a span. A holder that has already idled for 30 s when the span is requested
-still ends with `25P03`. Home would need the keys of both transactions to decide these.
+**Cost.** One request per 256 locks, and two more, after a wait of 5 s. A bulk write without a duplicate also waits those 5 s for a holder that has idled for 30 s.
 
-**Tests.** `TestBulkInsertWaitsOnlyForTheIdleHolderOfADuplicate` and test/bugs/history/bulk_insert_behind_duplicate_gets_55P03.
+**What remains.** The wait still ends with `55P03` if the holder's own lock covers a span, because only the holder's query node knows those keys.
+Its expected failure is test/bugs/history/insert_behind_bulk_duplicate_gets_55P03.
+
+**Tests.** `TestBulkInsertWaitsOnlyForTheIdleHolderOfADuplicate`, `TestBulkWriteTerminatesAnIdleHolderOnlyAfterCheckingItsKeys`, and in test/bugs/history
+bulk_insert_behind_duplicate_gets_55P03, bulk_insert_behind_many_locks_gets_55P03 and bulk_insert_terminates_holder_of_duplicate.

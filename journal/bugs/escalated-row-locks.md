@@ -13,4 +13,8 @@ now repeats if any index has changed since its snapshot, because later reads the
 
 **Cost.** A node's locks can take about 120 MiB in place of 64 MiB. A writer of a row that the bulk update did not touch waits until that block ends, where it used to fail.
 
-**Tests.** test/bugs/transactions/neighbor_locks_hide_free_rows and test/bugs/transactions/wait_for_bulk_update_ends_with_55P03.
+**Regression.** A block that had deleted 20,000 absent keys made every writer of that table wait without a bound, although PostgreSQL holds no lock there.
+The coordinator now records the indexes in which it has locked an existing row or written. Its heartbeats report an escalated row lock of any other index as unused, as they
+do for a single absent key, so the wait ends after 5 s. One existing row or write still makes the lock stand for every row of its index. Bounding that wait too would need the holder's keys, which escalation discards.
+
+**Tests.** In test/bugs/transactions: neighbor_locks_hide_free_rows, wait_for_bulk_update_ends_with_55P03, disjoint_absent_keys_wait and used_escalated_lock_keeps_waiters.

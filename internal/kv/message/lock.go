@@ -1,6 +1,7 @@
 package message
 
 import (
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -83,6 +84,9 @@ type Lock struct {
 	LockOrigin
 }
 
+// IsBulkWrite reports whether l is a write lock of a span, whose keys only its transaction knows. That of catalog records is not.
+func (l *Lock) IsBulkWrite() bool { return l.Mode.IsWrite() && !l.Span.IsPoint() && l.ImpliedMode == 0 }
+
 // IndexSet is a set of indexes, in which several can share a bit.
 type IndexSet uint64
 
@@ -146,10 +150,17 @@ type Locker struct {
 	IsNoWait bool
 	// PrecedesRowLock is set if the statement locks the rows that the request reads.
 	PrecedesRowLock bool
+	// HasCheckedKeys follows StatusIdleHolder, if no other transaction has locked a key that a bulk write of Locks stands for.
+	HasCheckedKeys bool
 	// IsCommitting, IsReplayable and ReplayCount guide the choice of a deadlock's victim.
 	IsCommitting, IsReplayable bool
 	ReplayCount                int
 	SessionID                  uint64
+}
+
+// HasBulkWrite reports whether Lock.IsBulkWrite holds for one of Locks.
+func (l *Locker) HasBulkWrite() bool {
+	return slices.ContainsFunc(l.Locks, func(lock Lock) bool { return lock.IsBulkWrite() })
 }
 
 func codeLocker(c *coder, locker *Locker) {
@@ -172,6 +183,7 @@ func codeLocker(c *coder, locker *Locker) {
 	codeBool(c, 17, &locker.IsCommitting)
 	codeRecords(c, 18, &locker.RetainedReads, codeLock)
 	codeBool(c, 19, &locker.PrecedesRowLock)
+	codeBool(c, 20, &locker.HasCheckedKeys)
 }
 
 // Acquire does nothing but apply Request.Locker. It returns a snapshot at which the locks were held, and in
@@ -209,6 +221,7 @@ type Heartbeat struct {
 	// IsBusy is set unless the transaction waits for its client.
 	IsBusy bool
 	// UnusedKeys have a row lock that PostgreSQL would not hold: the row is absent, or its statement did not write it.
+	// A span names an escalated row lock that stands only for absent rows.
 	UnusedKeys []keys.Span
 	// Recovery follows StatusLocksLost, with which a new leader asks for the locks that a crash has lost. It takes those
 	// that are free, under a new token.
@@ -231,10 +244,18 @@ type Unlock struct{ noFields }
 func (*Unlock) GetType() Type { return TypeUnlock }
 
 // ListLocks returns Details.LockOwners.
-type ListLocks struct{ noFields }
+type ListLocks struct {
+	// Span, if set, asks for at most one LockOwner, with the first locks of single keys in it that can exclude this transaction's writes.
+	Span keys.Span
+}
 
 // GetType implements Body.
 func (*ListLocks) GetType() Type { return TypeListLocks }
+
+func (b *ListLocks) codeFields(c *coder) {
+	codeBytes(c, 1, &b.Span.Start)
+	codeBytes(c, 2, &b.Span.End)
+}
 
 // LockOwner is one transaction's part of a lock table.
 type LockOwner struct {

@@ -12,7 +12,7 @@ import (
 
 // RunPortal executes a portal that has not started as one action, and records it. See Run.
 func (r *Runner) RunPortal(p *portal.Portal, options portal.Options) error {
-	current := step{portal: p, options: options, portalSerial: r.portals.GetSerial()}
+	current := step{portal: p, options: options, portalSerial: r.portals.GetSerial(), messageTime: r.messageTime}
 	wasReplayable := r.record.isReplayable && r.transaction.state != stateFailedBlock
 	err := r.Run(func() error {
 		// The retry scope will end with this step.
@@ -60,7 +60,7 @@ func (r *Runner) RunMessage(action func() error) error {
 	case repeat == nil:
 		r.record.needsSchema, r.record.schemaVersion = true, r.Session.schema.Version
 	case r.record.reserveForReplay(r.record.failedPlanningSize):
-		r.record.steps = append(r.record.steps, step{planning: repeat, statementTime: r.environment.StatementTime, digest: r.record.digestOutcome(err, true), hasFailed: true})
+		r.record.steps = append(r.record.steps, step{planning: repeat, messageTime: r.messageTime, digest: r.record.digestOutcome(err, true), hasFailed: true})
 	}
 	r.record.failedPlanning = nil
 	return err
@@ -90,7 +90,7 @@ func (r *Runner) StartStatement(p *portal.Portal, now time.Time) {
 	if p.Statement != compiler.EmptyStatement {
 		r.transaction.statementCount++
 	}
-	r.environment.StatementTime = types.TimestampFromTime(now)
+	r.setStatementTime(types.TimestampFromTime(now))
 	r.transaction.isEnding = p.Statement.EndsBlock()
 	if r.transaction.state.isInBlock() && p.Statement.IsCommit() {
 		r.exemptCommitFromBudget()

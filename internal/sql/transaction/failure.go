@@ -103,7 +103,7 @@ func (v *Verifier) verifyNotices(cause *sqlstate.Error) bool {
 		return cause.Code != sqlstate.DatabaseDropped
 	}
 	isInterrupted := cause.Code == sqlstate.QueryCanceled || cause.Code == sqlstate.LockNotAvailable
-	mayBeProvisional := !r.storage.isInteractive && r.storage.hasRead && r.storage.mayHaveStoredWrites
+	mayBeProvisional := !r.storage.isInteractive && r.storage.hasRead && r.storage.mayHaveStoredWrites && !r.storage.IsVerified()
 	// A block with a savepoint can outlive cause, and its replay omits the interrupted statement.
 	mayContinue := r.transaction.savepoints != nil
 	if !isInterrupted || mayBeProvisional || mayContinue || r.retryScope.check != checkComplete || r.execution != executingForClient {
@@ -111,8 +111,6 @@ func (v *Verifier) verifyNotices(cause *sqlstate.Error) bool {
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)
 	defer cancel()
-	r.meter.Pause()
-	defer r.meter.Resume()
-	latest, err := r.database.Storage.LoadCatalog(ctx, r.Session.schema.Version)
-	return err == nil && latest.Version == r.Session.schema.Version
+	latest, err := r.Session.fetchLatestSchema(ctx)
+	return err == nil && r.catalogReads.holdUnder(len(r.catalogReads.oids), r.Session.schema.Catalog, latest.Catalog)
 }

@@ -100,10 +100,10 @@ type step struct {
 	// planning is nil for a portal.
 	planning func() error
 	// portal is nil once the retry scope has ended. A replay makes its own from binding.
-	portal        *portal.Portal
-	binding       portal.Binding
-	options       portal.Options
-	statementTime int64
+	portal      *portal.Portal
+	binding     portal.Binding
+	options     portal.Options
+	messageTime int64
 	// portalSerial is that of the registry when the step ran.
 	portalSerial portal.Serial
 	// suspendedSerial is that of the portal if a row limit has suspended it, and otherwise zero.
@@ -215,7 +215,7 @@ func (r *Runner) recordStep(finished step, wasReplayable bool, err error) {
 	}
 	isReplayed := wasReplayable && r.record.isReplayable && r.record.reserveStep(p)
 	if isReplayed {
-		finished.binding, finished.statementTime, finished.stepEffects = p.Binding, r.environment.StatementTime, r.record.running
+		finished.binding, finished.stepEffects = p.Binding, r.record.running
 		finished.digest, finished.hasFailed = r.record.digestOutcome(err, false), err != nil
 		if err == nil && !p.IsExhausted {
 			finished.suspendedSerial = p.GetSerial()

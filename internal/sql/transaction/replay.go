@@ -33,29 +33,37 @@ type replay struct {
 
 // sequenceUse is what a block has done to one sequence.
 type sequenceUse struct {
+	// firstValue and valueCount cover the values since the last setval, and one that it has marked as issued.
 	firstValue int64
 	valueCount int
 	isAssigned bool
 }
 
-// collectSequenceUses covers the steps before the retry scope interrupted, and that retry scope's own values.
+// collectSequenceUses covers steps, which precede the retry scope interrupted, and that retry scope's own changes.
 func collectSequenceUses(steps []step, interrupted *retryScope) map[int64]sequenceUse {
 	uses := map[int64]sequenceUse{}
+	addChange := func(request valueRequest, first int64, count int) {
+		switch use := uses[request.key]; request.kind {
+		case sequenceAssignment:
+			if isCalled := request.flags[0]; isCalled {
+				count = 1
+			}
+			uses[request.key] = sequenceUse{firstValue: request.argument, valueCount: count, isAssigned: true}
+		case sequenceValues:
+			if use.valueCount == 0 {
+				use.firstValue = first
+			}
+			use.valueCount += count
+			uses[request.key] = use
+		}
+	}
 	for index := range steps {
 		for _, value := range steps[index].values {
-			use := uses[value.key]
-			switch {
-			case value.kind == sequenceAssignment:
-				use.isAssigned = true
-			case value.kind != sequenceValues || index >= interrupted.firstStepIndex:
-				continue
-			case use.valueCount == 0:
-				use.firstValue, use.valueCount = value.first, value.allocatedCount+countValues(interrupted.sequenceChanges.current, value.key)
-			default:
-				use.valueCount += value.allocatedCount
-			}
-			uses[value.key] = use
+			addChange(value.valueRequest, value.first, value.allocatedCount)
 		}
+	}
+	for _, change := range slices.Concat(interrupted.sequenceChanges.current, interrupted.sequenceChanges.earlier) {
+		addChange(change.valueRequest, change.first, change.allocatedCount)
 	}
 	return uses
 }
@@ -77,7 +85,7 @@ func (r *Runner) isReplayPending() bool {
 // replayBlock brings a new storage transaction to the start of the retry scope. If that fails, the transaction is lost.
 func replayBlock(r *Runner, cause error) (err error) {
 	t, start := &r.transaction, &r.record.blockStart
-	interrupted, savepoints, statementTime, unsent := r.retryScope, t.savepoints, r.environment.StatementTime, *r.output
+	interrupted, savepoints, unsent := r.retryScope, t.savepoints, *r.output
 	unsentData := *r.output.Data
 	t.writeState.apply(eventStartReplay)
 	r.rewindTo(&interrupted.start)
@@ -86,7 +94,7 @@ func replayBlock(r *Runner, cause error) (err error) {
 	r.rewindTo(start)
 	r.storage.replaceTxn()
 	steps := r.record.steps[:interrupted.firstStepIndex]
-	r.record.replay = &replay{runner: r, sequenceUses: collectSequenceUses(r.record.steps, &interrupted), heldLocks: interrupted.start.advisoryLocks}
+	r.record.replay = &replay{runner: r, sequenceUses: collectSequenceUses(steps, &interrupted), heldLocks: interrupted.start.advisoryLocks}
 	err = r.record.replay.replayUntilStable(steps)
 	r.record.replay = nil
 	if err == nil && r.record.needsSchema {
@@ -96,7 +104,7 @@ func replayBlock(r *Runner, cause error) (err error) {
 			err = errDiverged
 		}
 	}
-	r.execution, r.retryScope, r.environment.StatementTime = executingForClient, interrupted, statementTime
+	r.execution, r.retryScope = executingForClient, interrupted
 	*r.output, *r.output.Data = unsent, unsentData
 	r.output.DiscardNotices()
 	if err != nil {
@@ -163,7 +171,8 @@ func (p *replay) replaySteps(steps []step) error {
 	p.hasNewValue = false
 	for index := range steps {
 		original := &steps[index]
-		r.retryScope, r.environment.StatementTime = retryScope{state: scopeRetryable, firstStepIndex: len(r.record.steps)}, original.statementTime
+		r.retryScope = retryScope{state: scopeRetryable, firstStepIndex: len(r.record.steps)}
+		r.renewStatementTime(original.messageTime)
 		c.running, p.originalValues, p.repeatedCount = stepEffects{}, original.values, 0
 		*r.output.Data = (*r.output.Data)[:0]
 		err := p.replayStep(original)

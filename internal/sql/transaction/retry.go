@@ -56,12 +56,14 @@ type retry struct {
 	shownTransaction transaction
 	shownSequences   *exec.SequenceState
 	shownLocks       advisory.Counts
+	// messageTime is that of the failed action.
+	messageTime int64
 }
 
 func newRetry(r *Runner, shownLocks advisory.Counts) *retry {
 	return &retry{
 		runner: r, steps: slices.Clone(r.getRetrySteps()), originalOutput: slices.Clone((*r.output.Data)[:r.output.GetActionStart()]),
-		interrupted: r.retryScope, shownTransaction: r.transaction, shownSequences: r.sequences.getSnapshot(), shownLocks: shownLocks,
+		interrupted: r.retryScope, shownTransaction: r.transaction, shownSequences: r.sequences.getSnapshot(), shownLocks: shownLocks, messageTime: r.messageTime,
 	}
 }
 
@@ -140,6 +142,7 @@ func (y *retry) executeSteps(action func() error) error {
 	for _, previous := range y.steps {
 		*data = append(*data, y.originalOutput[copiedSize:previous.outputStart]...)
 		copiedSize = previous.outputEnd
+		r.renewStatementTime(previous.messageTime)
 		if err := r.attemptAction(func() error { return r.executeStep(previous) }); err != nil {
 			if r.chooseRestart(err) == restartNone {
 				r.skipMessagesAfter(previous)
@@ -148,6 +151,7 @@ func (y *retry) executeSteps(action func() error) error {
 		}
 	}
 	*data = append(*data, y.originalOutput[copiedSize:]...)
+	r.renewStatementTime(y.messageTime)
 	return r.attemptAction(action)
 }
 

@@ -137,7 +137,9 @@ type Runner struct {
 	scope             Scope
 	// stepSerial is step.portalSerial of the running step.
 	stepSerial portal.Serial
-	sequences  sequenceTracker
+	// messageTime is when the message of the running statement was first executed.
+	messageTime int64
+	sequences   sequenceTracker
 
 	transaction  transaction
 	retryScope   retryScope

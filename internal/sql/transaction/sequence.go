@@ -137,6 +137,11 @@ func (t *storageTxn) hasReadOrLocked() bool {
 	return t.hasRead || t.hasLockedSpans || t.hasAcquiredAdvisoryLock
 }
 
+// mayHaveObservedCommit is hasReadOrLocked that also counts a write, which can wait for its key.
+func (t *storageTxn) mayHaveObservedCommit() bool {
+	return t.hasReadOrLocked() || t.mayHaveStoredWrites
+}
+
 // areValuesLatest reports whether sequence has issued exactly count values from first on.
 func (t *storageTxn) areValuesLatest(ctx context.Context, sequence kv.Sequence, first int64, count int) (bool, error) {
 	if sequence.ID >= keys.FirstTemporaryIndexID {
@@ -172,17 +177,21 @@ func (t *storageTxn) keepValues(ctx context.Context, sequence kv.Sequence, first
 }
 
 // canRepeatValues reports whether the recorded values are ordered like new ones: the replay has not yet observed or awaited any commit,
-// or the sequence has issued no other value since. It also accepts a sequence that the block has set, because a replay omits setval.
+// or the sequence has issued no other value since. Otherwise it fails if the block has set the sequence, because a replay omits setval.
 func (t *storageTxn) canRepeatValues(ctx context.Context, sequence kv.Sequence, recorded recordedValue) (bool, error) {
 	use := t.runner.record.replay.sequenceUses[recorded.key]
 	isKept, err := t.keepValues(ctx, sequence, recorded.first, recorded.allocatedCount, recorded.sequenceVersion)
 	switch {
-	case err != nil || use.isAssigned || !isKept:
-		return use.isAssigned, err
-	case !t.hasReadOrLocked() && !t.mayHaveStoredWrites:
+	case err != nil || !isKept && !use.isAssigned:
+		return false, err
+	case !t.mayHaveObservedCommit():
 		return true, nil
 	}
-	return t.areValuesLatest(ctx, sequence, use.firstValue, use.valueCount)
+	isLatest, err := t.areValuesLatest(ctx, sequence, use.firstValue, max(use.valueCount, 1))
+	if err == nil && !isLatest && use.isAssigned {
+		err = errDiverged
+	}
+	return isLatest, err
 }
 
 func (t *storageTxn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, error) {

@@ -165,9 +165,9 @@ func (s *SessionState) setSchema(snapshot *schema.Snapshot) {
 func (s *SessionState) GetSchemaVersion() kv.Version { return s.schema.Version }
 
 // fetchLatestSchema returns a schema with every acknowledged change. FetchNewer alone can return an older one from the cache.
-func (s *SessionState) fetchLatestSchema() (*schema.Snapshot, error) {
+func (s *SessionState) fetchLatestSchema(ctx context.Context) (*schema.Snapshot, error) {
 	for known := s.database.Schemas.GetLatest(); ; {
-		fetched, err := s.database.Schemas.FetchNewer(s.environment.StatementContext, s.meter, known)
+		fetched, err := s.database.Schemas.FetchNewer(ctx, s.meter, known)
 		if err != nil || fetched.Version == known.Version {
 			return fetched, err
 		}

@@ -24,7 +24,7 @@ func (p *schemaPolicy) FindIgnorableSchema() (kv.Version, error) {
 	if p.Verifier.needsLatestSchema || p.execution != executingForClient {
 		return 0, nil
 	}
-	latest, err := p.Session.fetchLatestSchema()
+	latest, err := p.Session.fetchLatestSchema(p.environment.StatementContext)
 	if err != nil || !p.catalogReads.holdUnder(len(p.catalogReads.oids), p.Session.schema.Catalog, latest.Catalog) {
 		return 0, err
 	}
@@ -39,7 +39,7 @@ func (p *schemaPolicy) CanFollowSchema() (bool, error) {
 	if !r.retryScope.isRetryable() || r.execution != executingForClient {
 		return false, nil
 	}
-	latest, err := r.Session.fetchLatestSchema()
+	latest, err := r.Session.fetchLatestSchema(r.environment.StatementContext)
 	if err != nil {
 		return false, err
 	}

@@ -351,9 +351,14 @@ func (a *attempt) extendLeases(heartbeat *message.Heartbeat) error {
 	})
 }
 
-func (a *attempt) listLocks(*message.ListLocks) error {
+func (a *attempt) listLocks(body *message.ListLocks) error {
 	return a.withLock(func() error {
-		owners := a.getLocksLocked().ListLocks(maxListedLockCount)
+		var owners []message.LockOwner
+		if len(body.Span.End) == 0 {
+			owners = a.getLocksLocked().ListLocks(maxListedLockCount)
+		} else if page := a.getLocksLocked().ListKeyLocks(body.Span, a.request.TxnID, maxListedLockCount); len(page) > 0 {
+			owners = []message.LockOwner{{Locker: message.Locker{Locks: page}}}
+		}
 		for index := range owners {
 			a.finishLockWorkLocked(len(owners[index].Locker.Locks) + len(owners[index].Awaited))
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -38,6 +39,20 @@ func (t *Table) ListLocks(maxLockCount int) (listed []message.LockOwner) {
 			listed = append(listed, entry)
 		}
 	}
+	return listed
+}
+
+// ListKeyLocks returns, in key order, the granted row, existence and write locks of single keys in span, apart from those of
+// excludedTxnID. It ends with the key that reaches maxLockCount. The result aliases the table's immutable bytes.
+func (t *Table) ListKeyLocks(span keys.Span, excludedTxnID uint64, maxLockCount int) (listed []message.Lock) {
+	t.visitOverlapping(span, func(held *lock) bool {
+		if len(listed) >= maxLockCount && !bytes.Equal(held.Span.Start, listed[len(listed)-1].Span.Start) {
+			return false
+		} else if held.isGranted && held.owner.txnID != excludedTxnID && held.Span.IsPoint() && !held.Mode.IsRead() && held.Mode <= message.ModeWrite {
+			listed = append(listed, message.Lock{Span: held.Span, Mode: held.Mode})
+		}
+		return true
+	})
 	return listed
 }
 

@@ -114,11 +114,11 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 	case held.reason == predictedConflict:
 		return !expectsWrite || idleTime >= IdleWaitTimeout
 	case held.reason == explicitConflict || idleTime < IdleWaitTimeout:
-	case idleTime >= TerminationTimeout:
+	case idleTime >= TerminationTimeout && !waiter.hasUncheckedKeys:
 		t.end(holder)
 		t.Enter(holder.txnID, new(message.Locker), now).isTerminated = true
 		return true
-	case now-waiter.request.since < IdleWaitTimeout || waiter.locker.IsCommitting:
+	case now-waiter.request.since < IdleWaitTimeout && !waiter.locker.HasCheckedKeys || waiter.locker.IsCommitting:
 	case waiter.locker.IsOptional && t.hasExplicitBlocker(waiter):
 	case waiter.locker.IsOptional:
 		t.decline(waiter)
@@ -152,9 +152,14 @@ func (t *Table) MarkUnused(owner *Owner, unusedKeys []keys.Span) {
 	}
 	owner.hasUnusedLocks = len(unusedKeys) > 0
 	for _, key := range unusedKeys {
-		points, _ := t.index.points.Get(string(key.Start))
-		for _, held := range points {
-			held.isUnused = held.isUnused || held.owner == owner && held.isGranted
+		candidates := t.index.spans
+		if key.IsPoint() {
+			candidates, _ = t.index.points.Get(string(key.Start))
+		}
+		for _, held := range candidates {
+			if held.owner == owner && held.isGranted && (key.IsPoint() || held.Mode == message.ModeRow && held.Span.IsWithin(key)) {
+				held.isUnused = true
+			}
 		}
 	}
 }

@@ -64,6 +64,8 @@ type Owner struct {
 	hasWrites bool
 	// hasPatches is set once the owner has held the lock of a patch.
 	hasPatches bool
+	// hasUncheckedKeys is set if the last request has a bulk write, whose coordinator checks its keys after IdleHolder.
+	hasUncheckedKeys bool
 	// hasUnusedLocks is set if lock.isUnused may be set for one of locks.
 	hasUnusedLocks bool
 	// isAdmitted is set once the owner needs no admission, hasQueued if it has waited for that.
@@ -113,6 +115,7 @@ func (t *Table) Enter(txnID uint64, locker *message.Locker, now time.Duration) *
 	}
 	owner.locker = *locker
 	owner.locker.Locks, owner.locker.RetainedReads = nil, nil
+	owner.hasUncheckedKeys = !locker.HasCheckedKeys && !locker.IsCommitting && locker.HasBulkWrite()
 	owner.isAdmitted = owner.isAdmitted || locker.SkipsAdmission
 	if locker.Writes && !owner.hasWrites {
 		t.statistics.recordWrite(owner)

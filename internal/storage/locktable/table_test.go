@@ -213,6 +213,33 @@ func TestIdleWriterTimesOutOnlyTheWaitsThatPostgreSQLLacks(t *testing.T) {
 	require.Equal(t, Granted, updater.poll())
 }
 
+func TestBulkWriteTerminatesAnIdleHolderOnlyAfterCheckingItsKeys(t *testing.T) {
+	f := newFixture(t)
+	idle, loader := f.begin(), f.begin()
+	require.Equal(t, Granted, idle.acquire(makeLock(message.ModeWrite, 1)))
+	f.advance(TerminationTimeout)
+	loader.locker.Locks = []message.Lock{{Span: tableRead.Span, Mode: message.ModeWrite, Before: fields.UnknownRow, After: fields.UnknownRow}}
+	require.Equal(t, Waiting, loader.acquire(loader.locker.Locks...))
+	f.advance(IdleWaitTimeout)
+	require.Equal(t, IdleHolder, loader.poll())
+	require.False(t, f.Find(idle.id).IsTerminated())
+	loader.locker.HasCheckedKeys = true
+	require.Equal(t, Granted, loader.poll())
+	require.True(t, f.Find(idle.id).IsTerminated())
+}
+
+func TestWaitForAnEscalatedRowLockEndsOnlyIfThatIsUnused(t *testing.T) {
+	f := newFixture(t)
+	idle, updater := f.begin(), f.begin()
+	require.Equal(t, Granted, idle.acquire(message.Lock{Span: tableRead.Span, Mode: message.ModeRow}))
+	require.Equal(t, Waiting, updater.acquire(makeLock(message.ModeRow, 1)))
+	f.advance(2 * IdleWaitTimeout)
+	require.Equal(t, Waiting, updater.poll())
+	f.MarkUnused(f.Find(idle.id), []keys.Span{tableRead.Span})
+	f.advance(TickInterval)
+	require.Equal(t, IdleHolder, updater.poll())
+}
+
 // runQueuedBlocks commits count blocks that each wait for the previous one, and reports whether the last had to.
 func runQueuedBlocks(f *fixture, count int, listIDs func(index int) []int) (isQueued bool) {
 	var previous *transaction

@@ -1,7 +1,7 @@
 """Promise: where PostgreSQL would wait too, a wait lasts until the holder ends or lock_timeout.
 
 An idle block has inserted 1,000 keys, and rolls back after 12 s. An autocommit insert of 40,000 rows includes only the last of them, which
-ListLocks omits. With CONTROL=1 the insert has 100 rows.
+the first page of ListLocks omits. With CONTROL=1 the insert has 100 rows.
 """
 
 from background_statement import BackgroundStatement, execute_statement

@@ -1,6 +1,6 @@
 """Promise: where PostgreSQL would wait too, a wait lasts until the holder ends or lock_timeout.
 
-A block has inserted one key and idled for 32 s. An autocommit insert of 40,000 rows includes that key, and the holder ends with 25P03.
+A block has inserted one key and idled for 32 s. An autocommit insert of 40,000 rows includes that key, and the holder must not end with 25P03.
 With CONTROL=1 the insert has 100 rows.
 """
 

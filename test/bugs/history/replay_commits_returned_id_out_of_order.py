@@ -1,7 +1,7 @@
 """Promise: a replay is invisible.
 
 An account's status is that of its event with the highest ID. A block updates the account, and appends an event whose ID it returns. Two blocks
-that change two accounts in opposite orders deadlock, and both commit. With CONTROL=1 the inserts return nothing.
+that change two accounts in opposite orders deadlock. With CONTROL=1 the inserts return nothing.
 """
 
 import time

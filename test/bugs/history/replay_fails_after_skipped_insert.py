@@ -33,7 +33,7 @@ def check():
         credit = BackgroundStatement(survivor, "UPDATE account SET balance = balance + 10 WHERE id = 2; COMMIT")
         time.sleep(0.3)
         outcome = execute_statement(victim, "UPDATE account SET balance = balance + 30 WHERE id = 1; COMMIT")
-        return verify_single_commit(survivor, [credit.wait_for_outcome(30), outcome], [[90, 110], [130, 70]])
+        return verify_single_commit(cluster.connect("shop"), [credit.wait_for_outcome(30), outcome], [[90, 110], [130, 70]])
 
 
 run_case(check)
