@@ -35,6 +35,8 @@ One engine with 150 prefixes of 10 MB of random values, 1,461 MiB in all. Every 
 
 The cost is time: one call returned 66 to 85% of the garbage, and the rest waits for later calls. No engine above 2 GB was measured.
 
+On three disks of 3 GiB that were loaded until writes were refused, at 61%, every second row of 85 databases was deleted. Usage was at most 71% in samples, and 60 to 62% after 80 s. No node exited.
+
 ## Congestion
 
 Bulk writers were delayed from 16 sublevels in level 0. Small tables that each overlap only their neighbor form a chain with many sublevels and a depth of 2, which

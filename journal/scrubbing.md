@@ -35,16 +35,35 @@ The index gives the block's bounds, so usually one range is replaced. A block th
 Damage outside the data blocks, or in a block too small for a placeholder, takes a placeholder for the whole file. Pebble has no call that evicts an open table, so the node then reopens its engine.
 
 The quarantine is flushed before the patch, because a patched table no longer fails its checksum. Before that, the corruption itself is the durable record.
-A node patches only after a peer has confirmed each range, and confirms nothing that it knows to be damaged, so the last of three keeps its copy without any log entry.
-A peer's undiscovered damage does not count. If all three replicas of a range are corrupt in different blocks, the last one's block is lost although the others had it.
+A node quarantines a replica only after a peer has read its own whole replica, and confirms nothing that it knows to be damaged, so the last of three keeps its copy without any log entry.
+
+## Copies of the damaged keys
+
+Snapshots alone [lost a block](bugs/quarantine-discards-readable-copies.md) when three replicas were corrupt in different blocks.
+
+| Option | Verdict |
+| --- | --- |
+| Only verify the peer before a quarantine | Nothing is lost, but nothing is repaired, and the compactions of three nodes fail. |
+| The leader rewrites the damaged keys through the log | Not built. It needs a barrier against running commands, and a leader that can read those keys. |
+| Any peer sends those keys at its applied index, and the node replays its own log from there | Chosen. Commands read nothing, so the replay is idempotent, and one batch makes it atomic. |
+
+This is tried first, because it moves kilobytes and keeps the replica in service. The quarantine remains for copies above 1 MiB, and for a replica that lags or whose split has read corruption.
+In one run of seven rounds of corruption on one to three nodes, beside 28,783 writes, no statement failed, the slowest took 2.4 s during restarts, and every row matched on every leader.
 
 ## The scrubber
 
 An iterator would fill the block cache, and skip filters and shadowed blocks. Buffered reads would verify the page cache and not the disk, and `POSIX_FADV_DONTNEED` would evict
 pages that queries use. The scrubber opens each table itself, with `O_DIRECT`, and calls `ValidateBlockChecksums`.
 
-One run of 8 s read 63.4 MB for 155 ms of CPU time, which is 2% of a core. `fincore` showed no resident page of the tables before or after it. The latency of
-first queries beside the scrubber was not measured.
+One run of 8 s read 63.4 MB for 155 ms of CPU time, which is 2% of a core. `fincore` showed no resident page of the tables before or after it.
+
+Four nodes on three cores and one shared disk held 400 databases of 600 kB. After a restart with a cold page cache, each got one login and query, at 40 per second in an open loop. The runs alternated on a busy machine,
+and compilations overlapped the first two. They show no effect above that noise.
+
+| Scrubbers | p50, ms | p99, ms |
+| --- | --- | --- |
+| Idle | 15.7, 11.9, 12.2 | 76.6, 17.2, 24.2 |
+| Three reading | 13.6, 12.6, 11.7 | 67.4, 29.0, 21.0 |
 
 In one run of `test/bugs/operations/corruption_on_two_nodes_is_repaired`, the slowest of 534 inserts during both repairs took 15 ms. Both nodes had just restarted, so
 that figure probably includes no failover.
@@ -58,6 +77,9 @@ The key is now the separator, two zero bytes and the table's number.
 ## Limits
 
 - Corruption of the Raft log, the manifest or a node's own keys, and any I/O error, still stop the node.
-- While a last copy stays corrupt, its table is not patched for any other range either. Compactions pause for 1 s after each failure, so level 0 can grow.
+- While a last copy stays corrupt, its table is not patched for any other range either. Compactions pause for 1 s after each failure, so [level 0 grows](bugs/corrupt-last-copy-stalls-compactions.md).
+- A peer verifies its replica through the block cache. Damage that the cache hides, or that follows the verification, can leave a corrupt last copy beside quarantined ones.
+- An intact replica that lags beyond the retained log cannot repair a block that is corrupt on both others.
+- A table is patched only after peers have verified all its ranges. That can take long for a table of level 0 with a corrupt index.
 - Pebble repeats the initial collection of statistics while a table's footer or properties are corrupt. That was a busy loop until the error callback slept for 100 ms.
 - A reopening node does not hand over its leaderships first, and two nodes can reopen together.

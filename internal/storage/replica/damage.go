@@ -22,7 +22,8 @@ import (
 //  4. The engine overwrites the damage, after which compactions and snapshots can replace its keys.
 
 const (
-	sourceQueryIntervalTicks = 3
+	// Queries slow down, because Pebble spends milliseconds on each read of a corrupt block.
+	sourceQueryIntervalTicks, slowSourceQueryIntervalTicks = 3, 30
 	// spanCopyTimeoutTicks precede the queries that make peers read whole replicas.
 	spanCopyTimeoutTicks = 6
 	// inspectionIntervalTicks bounds the reads of a table that stays damaged.
@@ -131,27 +132,37 @@ func (s *Store) startInspection() {
 // collectSources reports whether step 2 is complete, and otherwise asks the peers.
 func (s *Store) collectSources(affected []*replica) bool {
 	tracker, isComplete := &s.damage, true
-	tickCount := s.tickCount - tracker.inspectionTick
+	tickCount, intervalTicks := s.tickCount-tracker.inspectionTick, sourceQueryIntervalTicks
+	if tickCount > slowSourceQueryIntervalTicks {
+		intervalTicks = slowSourceQueryIntervalTicks
+	}
 	for _, r := range affected {
 		if version, isConfirmed := tracker.confirmedBoundsVersions[r.rangeID]; isConfirmed && version == r.boundsVersion || s.findSpanCopy(r) != nil {
 			continue
 		}
 		isComplete = false
-		for _, member := range listVoters(r.descriptor) {
-			if member.ReplicaID == r.id || tickCount%sourceQueryIntervalTicks != 1 {
-				continue
-			}
-			query := replicaReference{RangeID: r.rangeID, AppliedIndex: r.appliedIndex, BoundsVersion: r.boundsVersion, InspectionID: tracker.inspectionID}
-			if tickCount > spanCopyTimeoutTicks {
-				s.sendReplicaReference(member.NodeID, intactQueryRecord, query)
-			}
-			for _, damage := range tracker.damages {
-				query.StoredSpans = append(query.StoredSpans, damage.Spans...)
-			}
-			s.sendReplicaReference(member.NodeID, spanCopyQueryRecord, query)
+		if tickCount%intervalTicks == 1 {
+			s.sendSourceQueries(r, tickCount > spanCopyTimeoutTicks)
 		}
 	}
 	return isComplete
+}
+
+func (s *Store) sendSourceQueries(r *replica, needsConfirmation bool) {
+	intactQuery := replicaReference{RangeID: r.rangeID, AppliedIndex: r.appliedIndex, BoundsVersion: r.boundsVersion, InspectionID: s.damage.inspectionID}
+	copyQuery := intactQuery
+	for _, damage := range s.damage.damages {
+		copyQuery.StoredSpans = append(copyQuery.StoredSpans, damage.Spans...)
+	}
+	for _, member := range listVoters(r.descriptor) {
+		if member.ReplicaID == r.id {
+			continue
+		}
+		s.sendReplicaReference(member.NodeID, spanCopyQueryRecord, copyQuery)
+		if needsConfirmation {
+			s.sendReplicaReference(member.NodeID, intactQueryRecord, intactQuery)
+		}
+	}
 }
 
 func (s *Store) handleIntactAnswer(payload *codec.Decoder) {

@@ -48,6 +48,8 @@ type cluster struct {
 	leaderCrashRate float64
 	elections       map[election]*process
 	lastRangeID     kv.RangeID
+	// keepsVoterCount makes the random operations leave every range at least replicaCount voters.
+	keepsVoterCount bool
 }
 
 type clusterOptions struct {

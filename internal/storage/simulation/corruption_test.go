@@ -80,6 +80,15 @@ func (n *node) readRow(index int) error {
 	return err
 }
 
+func (n *node) scanEngine() error {
+	iterator, err := n.engine.DB.NewIter(nil)
+	require.NoError(n.cluster.t, err)
+	for isValid := iterator.First(); isValid; {
+		isValid = iterator.Next()
+	}
+	return iterator.Close()
+}
+
 func (n *node) corruptAndReadRow(index int) {
 	n.corruptRow(index)
 	require.True(n.cluster.t, engine.IsDiskFailure(n.readRow(index)))
@@ -248,9 +257,12 @@ func (c *counterCluster) blockSpanCopies() {
 	}
 }
 
-// Nodes 1 and 2 each keep corrupting one row, amid the faults and range operations of TestRandomReplication. Those can leave them as a
-// range's only voters, so the rows differ.
-func TestRandomCorruption(t *testing.T) {
+// The first nodes keep corrupting one row, amid the faults and range operations of TestRandomReplication. A range always has another voter.
+func TestRandomCorruption(t *testing.T) { runRandomCorruption(t, 1) }
+
+func TestRandomCorruptionOfTwoNodes(t *testing.T) { runRandomCorruption(t, 2) }
+
+func runRandomCorruption(t *testing.T, corruptNodeCount int) {
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, isRunning := newFilledCluster(t, randomNodeCount), true
 		c.random = rand.New(rand.NewPCG(seed, 0))
@@ -260,17 +272,22 @@ func TestRandomCorruption(t *testing.T) {
 		if seed%2 == 0 {
 			c.blockSpanCopies()
 		}
-		rowIndexes := []int{corruptRowIndex - 9, corruptRowIndex + 9}
+		// Two corrupt replicas need a third voter that can catch up without their snapshots.
+		if c.keepsVoterCount = corruptNodeCount > 1; c.keepsVoterCount {
+			c.logSegmentBytes = 64 * smallLogSegmentBytes
+			for _, n := range c.nodes {
+				n.crash()
+				n.start()
+			}
+		}
 		c.repeat(50*time.Millisecond, func() bool {
 			for _, n := range c.listRunningNodes() {
-				if isRunning && n.id <= 2 && c.drawBool(0.03) {
+				if isRunning && int(n.id) <= corruptNodeCount && c.drawBool(0.03) {
 					require.NoError(t, n.engine.Flush())
-					n.corruptRow(rowIndexes[n.id-1])
+					n.corruptRow(corruptRowIndex)
 				}
-				for _, index := range rowIndexes {
-					if err := n.readRow(index); n.findLeadership(0) != nil && !engine.IsDiskFailure(err) {
-						require.NoError(t, err)
-					}
+				if err := n.readRow(corruptRowIndex); n.findLeadership(0) != nil && !engine.IsDiskFailure(err) {
+					require.NoError(t, err)
 				}
 			}
 			return isRunning
@@ -278,11 +295,14 @@ func TestRandomCorruption(t *testing.T) {
 		c.runFor(faultDuration / 2)
 		isRunning = false
 		c.removeFaults()
-		// The cache may have hidden a corrupt block.
-		for index, n := range c.nodes[:2] {
+		// The cache or a newer table may have hidden a corrupt block.
+		for _, n := range c.nodes[:corruptNodeCount] {
 			n.crash()
 			n.start()
-			_ = n.readRow(rowIndexes[index])
+			c.waitUntil(settleTimeout, "every block is readable", func() bool {
+				c.runFor(time.Second)
+				return n.scanEngine() == nil
+			})
 		}
 		c.runFor(5 * time.Second)
 		c.checkRepair()

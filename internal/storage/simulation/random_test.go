@@ -187,6 +187,9 @@ func (c *cluster) drawOperation(leader *node, descriptor *kv.RangeDescriptor, ke
 	case learnerIndex >= 0 && choice < 14:
 		return "promote", bindNode((*replica.Store).PromoteLearner, descriptor.Replicas[learnerIndex].NodeID)
 	case len(descriptor.Replicas) > replicaCount:
+		if c.keepsVoterCount && learnerIndex >= 0 {
+			member = descriptor.Replicas[learnerIndex]
+		}
 		return "remove", bindNode((*replica.Store).RemoveReplica, member.NodeID)
 	case choice < 6:
 		return "add", bindNode((*replica.Store).AddLearner, other)

@@ -3,25 +3,14 @@
 Each storage node has one flipped bit, in different rows of one database. A query that one leader cannot answer is repeated on the others.
 CONTROL=1 flips no bit on the third node.
 """
-import base64
-import glob
-import os
 import time
 
 import psycopg
 from cluster import Cluster, IS_CONTROL, run_case
+from corruption import corrupt_row, create_notes
 from helpers import stop_node, wait_until_replicated
 
-ROW_COUNT, CORRUPT_IDS = 1000, (200, 500, 800)
-
-
-def corrupt_row(node, body):
-    match_count = 0
-    for path in glob.glob(os.path.join(node["data_dir"], "**", "*.sst"), recursive=True):
-        with open(path, "r+b") as table_file:
-            if (offset := table_file.read().find(body[500:520].encode())) >= 0:
-                match_count += os.pwrite(table_file.fileno(), bytes([ord(body[500]) ^ 1]), offset)
-    assert match_count > 0
+CORRUPT_IDS = (200, 500, 800)
 
 
 def read_row(cluster, row_id):
@@ -36,11 +25,7 @@ def read_row(cluster, row_id):
 
 def check():
     with Cluster("--node-memory", "512MiB") as cluster:
-        cluster.create_database("app")
-        bodies, nodes = [base64.b64encode(os.urandom(750)).decode() for _ in range(ROW_COUNT)], cluster.get_nodes("storage")
-        with cluster.connect("app") as connection:
-            connection.execute("CREATE TABLE note (id int PRIMARY KEY, body text)")
-            connection.cursor().executemany("INSERT INTO note VALUES (%s, %s)", enumerate(bodies))
+        bodies, nodes = create_notes(cluster, "app"), cluster.get_nodes("storage")
         wait_until_replicated(cluster)
         time.sleep(2)
         for node in nodes:

@@ -1,0 +1,23 @@
+"""Functions that the cases with corrupt rows share."""
+import base64
+import glob
+import os
+
+
+def create_notes(cluster, name, row_count=1000):
+    """Returns the body of each row. They are incompressible, so that corrupt_row finds them."""
+    cluster.create_database(name)
+    bodies = [base64.b64encode(os.urandom(750)).decode() for _ in range(row_count)]
+    with cluster.connect(name) as connection:
+        connection.execute("CREATE TABLE note (id int PRIMARY KEY, body text)")
+        connection.cursor().executemany("INSERT INTO note VALUES (%s, %s)", enumerate(bodies))
+    return bodies
+
+
+def corrupt_row(node, body):
+    match_count = 0
+    for path in glob.glob(os.path.join(node["data_dir"], "**", "*.sst"), recursive=True):
+        with open(path, "r+b") as table_file:
+            if (offset := table_file.read().find(body[500:520].encode())) >= 0:
+                match_count += os.pwrite(table_file.fileno(), bytes([ord(body[500]) ^ 1]), offset)
+    assert match_count > 0
