@@ -42,11 +42,47 @@ queries and the storm. Compilers shared the cores, so the quiet p99 varied from 
 The first version yielded once per step, and accepted four connections per yield. It failed 217 pooled statements at 4,000/s from another address, and 172 with 1,000 open connections. Three yields
 and two accepts gave none. Those two changes were measured together, and the later runs had a higher scheduling priority than the compilers.
 
+## Waiting without a goroutine
+
+In a run with a collector trace, the p99 was 2.7 ms when quiet, 5.5 to 18 ms in storm seconds without a garbage collection, and 78 and 156 ms in those with one. Each waiting connection had two
+goroutines, whose stacks every collection scanned. An execution trace showed the collector's worker and assists taking about half of the processor, with accepts and key exchanges nearly stopped.
+
+A SQL connection now waits as a callback, and reads its server name from the ClientHello's bytes. HTTP connections still wait on the goroutine of `net/http`, and a WebSocket keeps its three.
+The runs below alternated, with storms of 10 s. The machine's load average was 30 to 105 on 32 cores, so the quiet p99 was 4.3 to 9.5 ms.
+
+| Storm | Measure | With goroutines | Without |
+| --- | --- | --- | --- |
+| 1,500/s from its own address | Pooled p99, ms | 218; 242; 313 | 16; 28; 19 |
+| | First queries' p99, ms | 420; 485; 573 | 110; 56; 112 |
+| | CPU time of a collection, ms | 89 to 153 | 50 to 76 |
+| 4,000/s from its own address | Pooled p99, ms | 453; 1,147; 971 | 14; 81; 97 |
+| | Pooled errors of 40,000 | 204; 3; 59 | 0; 0; 0 |
+| | Failed first queries of about 510 | 78; 9; 50 | 0; 0; 0 |
+| 1,500/s, all attributes shared | Pooled errors | 404 | 46; 112; 231 |
+| | Failed first queries | 142 | 120; 115; 98 |
+| 700/s, all attributes shared | Errors of the neighbors | | 0 |
+| 1,500/s, all attributes shared, two cores | Errors of the neighbors | | 0 |
+
+## Attempts that were not kept
+
+The first five ran with goroutines, once each. That version's p99 at 1,500/s from another address varied from 28 to 346 ms between runs, so they show only large effects.
+
+| Attempt | Result |
+| --- | --- |
+| Yield until the processor is idle, for up to 5 ms per step and 1 ms per accept | A p99 of 664 ms, against 346. |
+| Sleep for 20 ms between steps while the collector marks | 66 ms, against 28. The same between accepts gave 100 ms. |
+| 256 unauthenticated connections in place of 3,125 | 24 ms, against 28. It would close most of a legitimate burst. |
+| Both of the last two | 10 ms, with 40 to 55 ms of CPU time per collection. This pointed to the waiting connections. The sleep needs a private variable of the runtime, and would last for seconds on a large heap. |
+| X25519 without ML-KEM, all attributes shared | 64 first queries still failed. It gives up post-quantum secrecy. |
+| One turn in 32 for frequent logins, all attributes shared | 72 and 94 first queries failed, against 115 and 98. Pooled errors were 169 and 224, against 112 and 231. |
+| Steps of 128 MiB in [the heap's headroom](heap-headroom.md), in place of 32 MiB | Two collections in the storm in place of three, and a p99 of 18 and 117 ms, against 28 and 19. |
+| Fewer allocations in a login | Not built. Of 55 MB/s, the TLS handshake allocates at least 65%, and SCRAM with the session 4%. |
+
 ## What remains
 
-- **The p99 misses its target of twice the quiet one.** In a run with a collector trace, it was 2.7 ms when quiet, 5.5 to 18 ms in storm seconds without a garbage collection, and 78 and 156 ms in those with one.
-  The waiting connections raise the marking time from 83 to 244 ms. They should wait as bare sockets, without a goroutine or TLS state. Dropping them sooner would speed up a bounded client's retries.
+- **The p99 misses its target of twice the quiet one.** It is 3 to 5 times that at 1,500/s. A waiting login still holds its TLS state, and the node collects every 3 s.
 - **A storm that shares every attribute cannot be told apart.** Above the node's rate of key exchanges, the new connections of its neighbors fail too.
+  In a profile of that case, handshakes had 51% of the processor, statements 27% and logins 2%, so no order of the queue can serve all of them.
 - Accepting a connection and reading its ClientHello costs about 130 µs. Beyond the rate that this allows, connections wait in the kernel's backlog, in order of arrival.
 - Steps are counted and not timed, so an RSA certificate gets a larger share of the CPU. That was not measured.
 

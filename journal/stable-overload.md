@@ -39,6 +39,22 @@ From 2 s after the spike, four runs had no pooled error, and one had 22 in 10,00
 | 3,000 connections at once, beside empty pools at 5,000/s | No goodput to the end | 8% of the first 5 s failed, and nothing later. Most of the 3,000 were closed as the oldest unauthenticated ones. |
 | 90 real node-postgres pools, 700 heavy statements/s and 6,000/s for 5 s | 9 to 322/s in the 6 s after the spike | No `53000`; about 1,000/s from the spike's fourth second; 16 errors in the fourth second after it, and then none |
 
+### Later attempts
+
+None reached the target. The machine's load average was 60 to 70.
+
+| Variant | Completed per second | Share of the capacity | Failed first queries |
+| --- | --- | --- | --- |
+| Connections wait on goroutines | 12,416; 10,776 | 59; 51% of 21,008 | 71; 180 |
+| [Without goroutines](connection-admission.md#waiting-without-a-goroutine), which was kept | 11,846; 12,959 | 56; 62% of 21,008 | 74; 48 |
+| One step per 10 ms while the processor is busy, in a spike of 8 s | 10,560, against 14,073 | 61% of 17,255, against 82% | 333, against 24 |
+
+Profiles of one more pair without goroutines (12,924/s, or 70% of 18,512) show two losses. Connections take 23% of the processor in place of 4%, and half of that is accepting and closing them.
+A statement also costs about 50 µs in place of 43, on up to five times as many connections.
+
+The latency 2 s after the spike is bounded by the clients. Their queues are first-in, first-out with a timeout of 2 s, so they then still hold the 10,000 statements that have arrived since the spike.
+The capacity runs, which open no connection, had a p99 of 469 and 660 ms in that phase, and the kept variant 930 and 979 ms.
+
 No rule detects a garbage collection. Collections that marked for 183 and 244 ms caused no refusal. One that holds statements back for more than 500 ms still would.
 
 ## Health
