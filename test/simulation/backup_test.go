@@ -148,10 +148,6 @@ func (c *cluster) destroyUnderLoad(ledgers *ledgerWorkload) (restorableTime time
 // checkRestoredLedger requires a state no earlier than restorableTime and than the last acknowledged deletion, snapshot or restore.
 func (c *cluster) checkRestoredLedger(model *ledger, restorableTime time.Time) {
 	firstIndex := max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime))
-	if model.states[firstIndex].content == noDatabase {
-		// The backup keeps a database whose creation a recovery has lost, until its name is deleted.
-		firstIndex = model.deletionIndex
-	}
 	c.requireContent("restored database "+model.name, c.fetchContent(model.name), model.states[firstIndex:])
 	c.checkSnapshots(model)
 }
