@@ -132,9 +132,12 @@ type localFirstSender struct {
 	node *node
 }
 
-// Send implements kv.Sender.
+// Send implements kv.Sender. It refuses a fenced request, because a base image of a survivor's state would supersede the commits that
+// the recovery has yet to restore. The router would hold that request, and with it a worker that other databases need.
 func (s localFirstSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
-	if !s.node.server.IsLeader(clusterKey) {
+	if s.node.isFenced(clusterKey, request) {
+		return nil, errFenced
+	} else if !s.node.server.IsLeader(clusterKey) {
 		return s.Sender.Send(ctx, clusterKey, request)
 	}
 	replies := make(localResponder, 1)

@@ -29,6 +29,8 @@ import (
 
 const recoveryRetryDelay = time.Second
 
+var errFenced = errors.New("the recovery plan of the database has not ended")
+
 // recoveryStatusKey holds the recovery.Status of the last plan whose third phase this node has completed.
 var recoveryStatusKey = []byte("brecovery")
 

@@ -43,6 +43,8 @@ type planRestorer struct {
 
 	mutex   sync.Mutex
 	reports map[string]recovery.DatabaseReport
+	// isDeleted is set for the splitNames whose last database has a tombstone.
+	isDeleted map[string]bool
 }
 
 // restoreDatabases first waits until each recovered range has a leader.
@@ -50,7 +52,8 @@ func (n *node) restoreDatabases(ctx context.Context, plan *recovery.Plan) (*reco
 	hashKey := n.getRecord().Identity.HashKey
 	r := &planRestorer{
 		plan: plan, store: n.getBackupStore(), hashKey: hashKey, splitNames: plan.ListSplitDatabases(), reports: map[string]recovery.DatabaseReport{},
-		client: kvclient.New(kvclient.Config{Sender: n.router, HashKey: hashKey, FilterDrops: n.config.FilterDrops, Flags: message.FlagRecovery}),
+		isDeleted: map[string]bool{},
+		client:    kvclient.New(kvclient.Config{Sender: n.router, HashKey: hashKey, FilterDrops: n.config.FilterDrops, Flags: message.FlagRecovery}),
 	}
 	for _, step := range plan.Steps {
 		if _, err := findLeaderProcedure.CallRange(ctx, n.router, step.Span.Start, control.None{}); err != nil {
@@ -74,7 +77,7 @@ func (n *node) restoreDatabases(ctx context.Context, plan *recovery.Plan) (*reco
 			return nil, err
 		}
 		// The bounds inside a deleted database outlast it.
-		if r.reports[name].Outcome == recovery.OutcomeLost && plan.GetSurvivingVersion(keys.MakeDatabasePrefix(hashKey, name)) != 0 {
+		if r.reports[name].Outcome == recovery.OutcomeLost && (r.isDeleted[name] || plan.GetSurvivingVersion(keys.MakeDatabasePrefix(hashKey, name)) != 0) {
 			delete(r.reports, name)
 		}
 	}
@@ -96,6 +99,10 @@ func (r *planRestorer) restoreSpan(ctx context.Context, span keys.Span) error {
 	err := r.store.VisitSavedDatabases(groupContext, r.hashKey, span, func(saved *backup.SavedDatabase) error {
 		if !saved.IsDeleted {
 			group.Go(func() error { return r.reconcileDatabase(groupContext, saved) })
+		} else if slices.Contains(r.splitNames, saved.Name) {
+			r.mutex.Lock()
+			defer r.mutex.Unlock()
+			r.isDeleted[saved.Name] = true
 		}
 		return context.Cause(groupContext)
 	})

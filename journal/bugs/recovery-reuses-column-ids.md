@@ -18,4 +18,9 @@ failed for lack of storage budget, and that stored composite values still showed
 
 **Cost.** `pg_attribute` shows the skipped IDs as dropped columns, and that refusal applies also if the recovery has lost nothing. Two catalog records of storage format 3 have an optional field.
 
-**Tests.** internal/sql/ddl/recovery_test.go, and in test/bugs/replication, recovery_reuses_column_id, recovery_reuses_attribute_position and add_column_fails_after_recovery.
+**Tests.** In test/bugs/replication, recovery_reuses_column_id, recovery_reuses_attribute_position and add_column_fails_after_recovery.
+
+## Open
+
+The [recovery plan](../recovery-plan.md) replaced these gaps: it restores a split database whole, or else suspends it. If an operator unsuspends that database, its next
+column again shows a lost one's values. The expected failure test/bugs/replication/unsuspended_database_reuses_column_id shows this. Table IDs and enum labels have no gap either.

@@ -2,6 +2,7 @@
 import time
 
 from cluster import Cluster, is_running
+from helpers import list_ranges
 from operator_steps import recover_unavailable_ranges, wait_until_replicated
 
 ROW_COUNT = 6000
@@ -20,6 +21,15 @@ def create_split_database(cluster):
     time.sleep(15)
     wait_until_replicated(cluster)
     return [listed["replica_node_ids"] for listed in cluster.call_admin("GET", "/v1/databases/shop/ranges")[1]["ranges"]]
+
+
+def find_survivor_id(cluster, connection):
+    """Grows the database until a node has a replica of its home range, but not of its last range."""
+    connection.execute("INSERT INTO filler (body) SELECT repeat(md5(id::text), 30) FROM generate_series(1, 200) id")
+    time.sleep(3)
+    ranges = list_ranges(cluster, "shop")
+    if len(ranges) > 2 and all(len(listed["replica_node_ids"]) == 3 for listed in ranges):
+        return next(iter(set(ranges[0]["replica_node_ids"]) - set(ranges[-1]["replica_node_ids"])), None)
 
 
 def find_nodes(cluster, node_ids):

@@ -42,6 +42,19 @@ func (s *Store) planCheckpoint(r *replica, startKey []byte) *Checkpoint {
 	}
 }
 
+// saveCorruptReplica precedes the replacement of r by a forced recovery. No plan uses a corrupt replica as its source, but it may have the only
+// copy of some commits. ListCheckpoints omits its checkpoint, so only an operator reads or deletes that.
+func (s *Store) saveCorruptReplica(r *replica) error {
+	if !s.isRecoveryQuarantined(r) && !s.IsDamaged(r.descriptor.Span) {
+		return nil
+	}
+	s.awaitBulkWrite()
+	s.commitBatch()
+	name := fmt.Sprintf("corrupt-%d-%d-%d", r.rangeID, r.id, r.appliedIndex)
+	s.config.Logger.Warn("keeping the keys of a corrupt replica that a recovery replaces", "range_id", r.rangeID, "directory", name)
+	return s.createCheckpoint(&Checkpoint{Copy: recovery.Copy{Descriptor: r.descriptor, IsCheckpoint: true, IsQuarantined: true}, Name: name})
+}
+
 // createCheckpoint does nothing if checkpoint is nil.
 func (s *Store) createCheckpoint(checkpoint *Checkpoint) error {
 	if checkpoint == nil {
@@ -68,13 +81,13 @@ func (s *Store) createCheckpoint(checkpoint *Checkpoint) error {
 	return errors.Join(engine.FS.RemoveAll(path), engine.FS.Rename(temporaryPath, path), parent.Sync(), parent.Close())
 }
 
-// ListCheckpoints returns the complete checkpoints.
+// ListCheckpoints returns the complete checkpoints of intact replicas.
 func (s *Store) ListCheckpoints() (checkpoints []*Checkpoint, err error) {
 	scanError := scanSpan(s.config.Engine.DB, keys.MakePrefixSpan(checkpointPrefix), func(_, value []byte) bool {
 		checkpoint := new(Checkpoint)
 		err = json.Unmarshal(value, checkpoint)
 		path, _ := s.getCheckpointPaths(checkpoint)
-		if _, statError := s.config.Engine.FS.Stat(path); err == nil && !errors.Is(statError, os.ErrNotExist) {
+		if _, statError := s.config.Engine.FS.Stat(path); err == nil && !checkpoint.IsQuarantined && !errors.Is(statError, os.ErrNotExist) {
 			checkpoints = append(checkpoints, checkpoint)
 		}
 		return err == nil

@@ -168,7 +168,9 @@ func (s *Store) RecoverSpans(request Recovery, done func(error)) {
 
 // recoverReplica replaces r by replicas of its pending keys with a new ID, which ignore the messages of the former members.
 func (s *Store) recoverReplica(r *replica, request *Recovery) error {
-	if s.isRecoveryQuarantined(r) {
+	if err := s.saveCorruptReplica(r); err != nil {
+		return err
+	} else if s.isRecoveryQuarantined(r) {
 		return s.destroyReplica(r, r.id+1)
 	}
 	// The left side's log decides an unfinished merge. Both sides are on the same nodes, so both have lost their majority.

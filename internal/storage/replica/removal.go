@@ -41,7 +41,7 @@ func (s *Store) removeUnlessNeeded(r *replica, newer *kv.RangeDescriptor, tombst
 		if r.descriptor.Span.Contains(startKey) && s.isNeededForRecovery(r, startKey, isReplaced) {
 			s.retainReplica(r, tombstone)
 			return
-		} else if !s.checkError(s.saveIfNeeded(r, startKey)) {
+		} else if !s.checkError(s.saveIfNeeded(r, startKey)) || isReplaced && !s.checkError(s.saveCorruptReplica(r)) {
 			return
 		}
 	}

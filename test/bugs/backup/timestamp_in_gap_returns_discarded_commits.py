@@ -1,13 +1,16 @@
 """Promises R2, R3, R16: a restored state has the commits that were acknowledged before its timestamp, and a time in a gap is refused.
 
-The survivor stops with an unsaved change, and misses the insert of 2. The operator recovers the ranges in order, and the app inserts 3 once the home range
-serves, before the new base image. `backup restore --timestamp` at a time after that must have 1 and 3, or fail. CONTROL=1 stops the survivor without an unsaved change.
+The survivor stops with an unsaved change, and misses the insert of 2. The operator recovers the ranges, and the app inserts 3 while the store refuses new objects, so
+before the new base image. `backup restore --timestamp` at a time after that must have 1 and 3, or fail. CONTROL=1 stops the survivor without an unsaved change.
 """
+import glob
 import os
+import subprocess
 import time
 
 from backup_helpers import get_backup_metrics, get_range_count, get_timestamp, run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import enter_mount_namespace
 from operator_steps import recover_unavailable_ranges, wait_until_leaderless, wait_until_replicated
 
 
@@ -16,6 +19,7 @@ def list_ids(cluster):
 
 
 def check():
+    enter_mount_namespace()
     with Cluster("--query-nodes", "1", "--ranges-per-node=-1", "--max-range-bytes", "1MiB") as cluster:
         cluster.create_database("shop")
         connection = cluster.connect("shop")
@@ -36,6 +40,11 @@ def check():
         wait_until(lambda: cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201, 60, "upload")
         for node in lost_nodes:
             cluster.kill_node(node)
+        store = os.path.join(cluster.directory, "backup")
+        object_directories = [os.path.join(*glob.glob(f"{store}/clusters/*"), name) for name in ("recent", "archives")]
+        for directory in object_directories:
+            os.makedirs(directory, exist_ok=True)
+            subprocess.check_call(["mount", "--bind", "-o", "ro", directory, directory])
         cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
         request = {"accept_data_loss": True, "skip_restore": True}
@@ -44,11 +53,12 @@ def check():
         cluster.connect("shop").execute("INSERT INTO item VALUES (3)")
         timestamp = get_timestamp()
         assert list_ids(cluster) == [1, 3]
+        assert not any(get_backup_metrics(cluster, "uploaded_objects_total", [survivor]))
+        subprocess.check_call(["umount", "--lazy", *object_directories])
         recover_unavailable_ranges(cluster)
         time.sleep(15)
         assert not any(get_backup_metrics(cluster, "pending_databases", [survivor]))
         cluster.kill_all()
-        store = os.path.join(cluster.directory, "backup")
         with Cluster("--query-nodes", "1", "--backup-url", store) as new_cluster:
             exit_status, report, _ = run_restore(new_cluster, store, "--database", "shop", "--timestamp", timestamp)
             print(report)

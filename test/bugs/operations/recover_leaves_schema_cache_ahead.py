@@ -31,7 +31,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor)
         wait_until_live(cluster, survivor)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         deadline, attempt_count = time.monotonic() + RETRY_DURATION, 0
         while time.monotonic() < deadline:
             attempt_count += 1

@@ -33,7 +33,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor)
         wait_until_live(cluster, survivor)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         sqlstates = []
         for attempt in range(ATTEMPT_COUNT):
             try:

@@ -39,7 +39,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         violations = []
         for name, (*_, migration, query) in SCENARIOS.items():
             try:

@@ -31,7 +31,7 @@ def check():
         if not IS_CONTROL:
             cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
-        recover_unavailable_ranges(cluster)
+        recover_unavailable_ranges(cluster, skips_restore=True)
         violations = []
         for kind, connection in reversed(blocks.items()):
             try:

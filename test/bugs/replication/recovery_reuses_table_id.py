@@ -10,15 +10,7 @@ import psycopg
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from helpers import find_node, list_ranges, wait_until_replicated
 from operator_steps import recover_unavailable_ranges, wait_until_live
-
-
-def find_survivor_id(cluster, connection):
-    """Grows the database until a node has a replica of its home range, but not of its last range."""
-    connection.execute("INSERT INTO filler (body) SELECT repeat(md5(id::text), 30) FROM generate_series(1, 200) id")
-    time.sleep(3)
-    ranges = list_ranges(cluster, "shop")
-    if len(ranges) > 2 and all(len(listed["replica_node_ids"]) == 3 for listed in ranges):
-        return next(iter(set(ranges[0]["replica_node_ids"]) - set(ranges[-1]["replica_node_ids"])), None)
+from split_database_steps import find_survivor_id
 
 
 def check():
