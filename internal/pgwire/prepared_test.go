@@ -2,6 +2,7 @@ package pgwire_test
 
 import (
 	"slices"
+	"sync"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -63,51 +64,36 @@ func TestStatementsOfOneQueryShareTheirTimestamp(t *testing.T) {
 	client.exchange(makeQuery(comparison), "T D:f,f C:SELECT_1 Z:I")
 }
 
-func TestArgumentDescribedDuringMigrationIsNotRounded(t *testing.T) {
-	const stale = "E:0A000 Z:I"
-	binaryOne := []byte{0, 0, 0, 1}
+func TestDescriptionWaitsForMigration(t *testing.T) {
+	bind := &pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{[]byte("1234567.89")}}
 	for name, test := range map[string]struct {
-		oldType, newType string
-		format           int16
-		argument         []byte
-		expected         string
+		describe messages
+		expected string
 	}{
-		"text real":      {"real", "numeric", 0, []byte("1234567.89"), "2 D:1234567.89 C:INSERT_0_1 Z:I"},
-		"binary real":    {"real", "numeric", 1, []byte{0x49, 0x96, 0xb4, 0x3f}, stale},
-		"widened real":   {"real", "float8", 1, []byte{0x49, 0x96, 0xb4, 0x3f}, stale},
-		"binary date":    {"date", "timestamp", 1, binaryOne, stale},
-		"binary integer": {"int", "bigint", 1, binaryOne, "2 D:1 C:INSERT_0_1 Z:I"},
-		"binary varchar": {"varchar(5)", "text", 1, []byte("abcdef"), "2 D:abcdef C:INSERT_0_1 Z:I"},
+		"statement": {messages{&pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}}, "1 t T Z:I"},
+		"portal":    {messages{bind, &pgproto3.Describe{ObjectType: 'P'}, &pgproto3.Sync{}}, "1 2 T Z:I"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, other := openItems(t)
-			other.Run("CREATE TABLE payment (id int, amount " + test.oldType + ")")
-			other.Run("BEGIN; ALTER TABLE payment ALTER id TYPE bigint, ALTER amount TYPE " + test.newType)
-			client.exchange(messages{
-				&pgproto3.Parse{Name: "s", Query: "INSERT INTO payment VALUES ($1, $2) RETURNING amount::text"}, &pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{},
-			}, "1 t T Z:I")
-			other.Run("COMMIT")
-			bind := &pgproto3.Bind{PreparedStatement: "s", ParameterFormatCodes: []int16{1, test.format}, Parameters: [][]byte{binaryOne, test.argument}}
-			client.exchange(messages{bind, &pgproto3.Execute{}, &pgproto3.Sync{}}, test.expected)
+			other.Run("CREATE TABLE payment (amount real)")
+			other.Run("BEGIN; ALTER TABLE payment ALTER amount TYPE numeric, ADD fee int DEFAULT 7")
+			var migration sync.WaitGroup
+			defer migration.Wait()
+			migration.Go(func() { other.Run("SELECT pg_sleep(0.2); COMMIT") })
+			client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "INSERT INTO payment VALUES ($1) RETURNING *"}}, test.describe...), test.expected)
+			client.exchange(messages{bind, &pgproto3.Execute{}, &pgproto3.Sync{}}, "2 D:1234567.89,7 C:INSERT_0_1 Z:I")
 		})
 	}
 }
 
-func TestPortalCanReplaceDescriptionFromMigration(t *testing.T) {
+func TestTextArgumentKeepsItsTypeAfterMigration(t *testing.T) {
 	client, other := openItems(t)
-	bind, describe := &pgproto3.Bind{PreparedStatement: "s"}, &pgproto3.Describe{ObjectType: 'P'}
-	execute := messages{&pgproto3.Execute{}, &pgproto3.Sync{}}
-	other.Run("BEGIN; ALTER TABLE item ADD stock int DEFAULT 7")
-	client.exchange(messages{&pgproto3.Parse{Name: "s", Query: "UPDATE item SET n = 2 RETURNING *"}, bind, describe, &pgproto3.Flush{}}, "1 2 T")
-	other.Run("COMMIT")
-	client.exchange(execute, "E:0A000 Z:I")
-	for _, separator := range []messages{nil, {&pgproto3.Flush{}}} {
-		client.exchange(slices.Concat(messages{bind}, execute), "E:0A000 Z:I")
-		client.exchange(slices.Concat(messages{bind, describe}, separator, execute), "2 T D:1,2,7 C:UPDATE_1 Z:I")
-	}
-	// The columns match the first description again, but not the latest.
-	other.Run("ALTER TABLE item DROP stock")
-	client.exchange(slices.Concat(messages{bind}, execute), "E:0A000 Z:I")
+	other.Run("CREATE TABLE event (state bool)")
+	client.exchange(makeQuery("PREPARE s AS INSERT INTO event VALUES ($1)"), "C:PREPARE Z:I")
+	other.Run("ALTER TABLE event ALTER state TYPE text")
+	client.exchange(makeQuery("EXECUTE s('t')"), "C:INSERT_0_1 Z:I")
+	client.exchange(messages{&pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{[]byte("t")}}, &pgproto3.Execute{}, &pgproto3.Sync{}}, "2 C:INSERT_0_1 Z:I")
+	client.exchange(makeQuery("SELECT state FROM event"), "T D:true D:true C:SELECT_2 Z:I")
 }
 
 func TestQueryStartIsTheStatementTimestamp(t *testing.T) {
@@ -126,5 +112,5 @@ func TestDescribedPortalNeverReinterpretsBinaryArgument(t *testing.T) {
 	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "UPDATE item SET n = $1 RETURNING n"}}, execute...), "1 2 T D:7 C:UPDATE_1 Z:I")
 	other.Run("ALTER TABLE item ALTER n TYPE real")
 	client.exchange(execute, "2 E:0A000 Z:I")
-	client.exchange(execute, "2 T E:0A000 Z:I")
+	client.exchange(execute, "2 E:0A000 Z:I")
 }

@@ -142,3 +142,23 @@ func TestHeldCursorKeepsTheRowsThatItsFirstFetchHasComputed(t *testing.T) {
 		}
 	})
 }
+
+func TestHeldCursorRefusesChangedSessionInputs(t *testing.T) {
+	forEachLayout(t, "CREATE SEQUENCE counter", func(t *testing.T, app, _ *sqltest.Connection) {
+		app.Run("SET app.label = 'old'; SELECT nextval('counter')")
+		for expression, change := range map[string]string{
+			"current_setting('app.label')": "SET LOCAL app.label = 'new'",
+			"now()::text":                  "SET LOCAL TimeZone = 'Asia/Tokyo'",
+			"currval('counter')":           "SELECT nextval('counter')",
+			"lastval()":                    "SELECT nextval('counter')",
+		} {
+			for _, next := range []string{"FETCH held", "COMMIT"} {
+				app.Run("BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT " + expression + " FROM generate_series(1, 3)")
+				app.Run("SET LOCAL statement_timeout = '1min'; FETCH held")
+				app.Run(change)
+				require.Equal(t, "0A000", app.TryRun(next), expression)
+				app.Run("ROLLBACK")
+			}
+		}
+	})
+}

@@ -127,9 +127,6 @@ func (s *Session) Execute(portalName string, options ExecuteOptions) error {
 	if err != nil {
 		return s.Fail(err)
 	}
-	if options.Describe {
-		executed.DetachOutdatedDescription()
-	}
 	return s.executePortal(executed, options, time.Time{})
 }
 

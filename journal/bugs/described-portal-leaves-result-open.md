@@ -22,5 +22,5 @@ because Describe does not wait. Tests: `TestPortalCanReplaceDescriptionFromMigra
 A first version refused every such portal with a binary argument, which a fourth tester (a model) showed in described_portal_with_binary_argument_keeps_failing.
 Tests: `TestDescribedPortalNeverReinterpretsBinaryArgument`, test/bugs/clients/described_portal_reinterprets_binary_argument.
 
-**Open,** from a fifth tester (a model). The kept types can date from an open migration, and a binary argument of the new type then keeps getting `22P03`. No fix was tried.
-The expected failure is described_portal_keeps_type_from_before_migration.
+**Third regression,** from a fifth tester (a model). The kept types could date from an open migration, and a binary argument of the new type then kept getting `22P03` (described_portal_keeps_type_from_before_migration).
+Describe now [waits for the migration](text-argument-changes-type-after-ddl.md), which replaces the repairs of all three.

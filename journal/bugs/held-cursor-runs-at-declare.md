@@ -26,7 +26,10 @@ Any other cursor behaves as before, so the failed attempt's errors do not return
 
 Such a cursor is computed twice, and repeats its notices. Of 288 combinations of query, write and fetch order, 131 differed from PostgreSQL 17 before, and 3 do now. In those, PostgreSQL's `COMMIT` rewinds a scrollable cursor and repeats the writes of its fetched rows.
 Two give `0A000`. In the third, the rows had no effect when they were fetched, and have none at `COMMIT`. A change of a setting or of `currval` alone does not cause the switch.
-Those two differences are open (test/bugs/sql/held_cursor_ignores_later_session_state, expected to fail).
+
+**Fourth version.** Both now give `0A000` (test/bugs/sql/held_cursor_ignores_later_session_state). `DECLARE` records the settings that the query reads by name, the time zone, `currval` and `lastval`.
+A later `FETCH` or `COMMIT` fails if one differs and the cursor has not ended, so an unrelated `SET` has no effect. Other settings that functions read implicitly are not recorded.
+If a scrollable cursor's functions use a changed table after its first row, `COMMIT` computes the fetched rows again in a third execution, and fails if they now have an effect.
 
 **Attempt, undone.** A change of the settings caused the switch, and so did any effect if the functions used no table. That corrected a cursor that had not moved. One that had moved got `0A000`, also
 after an unrelated `SET LOCAL statement_timeout` or `INSERT` if its only column called `clock_timestamp()` or `gen_random_uuid()`, which is right today. A cursor without a volatile function, such as one that calls `current_setting`, still missed the `SET`.

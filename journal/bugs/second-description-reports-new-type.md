@@ -6,7 +6,8 @@
 
 **Cause.** `DescribePrepared` returned the newly inferred types, while an execution used the recorded ones.
 
-**Open.** Returning the recorded types was tried and undone. Another tester (a model) showed that they can date from an open migration, so that a client sent a date for a timestamp.
-A fix needs a Describe that waits for the migration.
+**Attempt.** Returning the recorded types was tried and undone. Another tester (a model) showed that they can date from an open migration, so that a client sent a date for a timestamp.
 
-**Tests.** In test/bugs/clients: description_after_migration_reports_old_type, and the expected failure second_description_reports_unusable_type.
+**Fix.** Describe [waits for the migration](text-argument-changes-type-after-ddl.md), and returns the recorded types.
+
+**Tests.** In test/bugs/clients: description_after_migration_reports_old_type, and second_description_reports_unusable_type.

@@ -3,6 +3,7 @@ package command
 import (
 	"cmp"
 	"fmt"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -58,7 +59,7 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 			return err
 		}
 	default:
-		if err := e.materializeCursor(cursor); err != nil {
+		if err := e.materializeBeforeFetch(cursor); err != nil {
 			return err
 		}
 	}
@@ -80,12 +81,12 @@ func (e *Executor) materializeVolatileCursor(cursor *portal.Portal, query *pg.No
 	return nil
 }
 
-// precomputeCursor is materializeCursor for a query whose volatile routines must see the later writes of its transaction.
+// precomputeCursor is materializeBeforeFetch for a query whose volatile routines must see the later writes of its transaction.
 func (e *Executor) precomputeCursor(cursor *portal.Portal, query *pg.Node) error {
 	if !cursor.Compiled.CanWrite {
-		return e.materializeCursor(cursor)
+		return e.materializeBeforeFetch(cursor)
 	}
-	reads, err := e.Runner.Cursors.WatchReads(func() error { return e.materializeCursor(cursor) }, cursor.HasStoredRows)
+	reads, err := e.Runner.Cursors.WatchReads(func() error { return e.materializeBeforeFetch(cursor) }, cursor.HasStoredRows)
 	if reads == nil {
 		return err
 	}
@@ -94,7 +95,44 @@ func (e *Executor) precomputeCursor(cursor *portal.Portal, query *pg.Node) error
 		return err
 	}
 	cursor.KeepRecomputation(second.Cursor, reads)
+	if cursor.IsNoScroll || !reads.IsUsedAfterFirstRow() {
+		return nil
+	}
+	third := &portal.Portal{Binding: cursor.Binding, CanSuspend: true}
+	if err := e.bindAndStartQuery(third, query, "SELECT"); err != nil {
+		return err
+	}
+	cursor.KeepRewindCheck(third.Cursor, reads)
 	return nil
+}
+
+// materializeBeforeFetch is materializeCursor for rows that PostgreSQL computes at FETCH, under the session's state at that time.
+func (e *Executor) materializeBeforeFetch(cursor *portal.Portal) error {
+	reads := exec.SessionReads{}
+	e.environment.SessionReads = reads
+	defer func() { e.environment.SessionReads = nil }()
+	if cursor.Compiled.Volatility != builtins.Immutable {
+		e.recordSettingRead("timezone") // Casts and date functions read it without its name.
+	}
+	err := e.materializeCursor(cursor)
+	cursor.WatchSession(reads.Watch())
+	return err
+}
+
+// recordSettingRead adds a setting to Environment.SessionReads. Beyond the limits, any change of the settings counts.
+func (e *Executor) recordSettingRead(name string) {
+	const maxReadCount, maxNameSize = 16, 128
+	switch reads := e.environment.SessionReads; {
+	case reads == nil || reads[name] != nil:
+	case len(reads) >= maxReadCount || len(name) > maxNameSize:
+		reads[e] = func() any { return e.Runner.Session.GetSettings() }
+	default:
+		retainedName := strings.Clone(name)
+		reads[retainedName] = func() any {
+			value, isDefined := e.getSetting(retainedName)
+			return [2]any{value, isDefined}
+		}
+	}
 }
 
 // TakeBoundQueries returns the portals that must start before next runs, since a query sees its transaction as of Bind.

@@ -5,7 +5,6 @@ package command
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -247,11 +246,13 @@ func (e *Executor) startParameterizedQuery(p *portal.Portal) error {
 	return e.bindAndStartQuery(p, p.Statement.Node, p.Statement.Command)
 }
 
-func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command string) error {
+func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command string) (err error) {
+	var compiled *exec.Statement
 	if p.Prepared != nil {
-		p.Signature = p.Prepared.Signature // An earlier attempt may have declared the types of an older catalog.
+		compiled, p.Signature, err = e.planPrepared(p, p.Prepared, p.Statement, node)
+	} else {
+		compiled, err = e.planQuery(p, p.Statement, node, p.Signature)
 	}
-	compiled, err := e.planQuery(p, p.Statement, node, p.Signature)
 	if err != nil {
 		return err
 	}
@@ -261,14 +262,6 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 		}
 	}
 	parameters, err := p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
-	if errors.Is(err, portal.ErrStaleStatement) {
-		// After DDL, a binary argument still has the type that the client has seen.
-		p.Signature = p.MakeDescribedSignature(compiled.ParameterTypes)
-		if compiled, err = e.planQuery(p, p.Statement, node, p.Signature); err != nil {
-			return convertReplanningError(err)
-		}
-		parameters, err = p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
-	}
 	if p.Prepared != nil && node == p.Statement.Node {
 		err = cmp.Or(p.Prepared.CheckColumns(compiled.Columns), err)
 	}
@@ -286,14 +279,6 @@ func hasCheapArguments(p *portal.Portal, compiled *exec.Statement) bool {
 	return p.GetArgumentSize() <= maxExemptArgumentSize && !slices.ContainsFunc(compiled.ParameterTypes, func(t *types.Type) bool {
 		return t != nil && t.Family != types.FamilyInt && t.Family != types.FamilyText
 	})
-}
-
-// convertReplanningError makes the driver prepare a statement again if its described parameter types no longer fit.
-func convertReplanningError(err error) error {
-	if sqlstate.Convert(err).Code[:2] == "42" {
-		return portal.ErrStaleStatement
-	}
-	return err
 }
 
 func (e *Executor) planQuery(p *portal.Portal, source *compiler.Statement, node *pg.Node, declared compiler.Signature) (*exec.Statement, error) {

@@ -28,7 +28,10 @@ func (h *host) GetBackendPID() int32 { return h.connection.GetBackendPID() }
 
 func (h *host) GetClientAddress() string { return h.connection.GetClientAddress() }
 
-func (h *host) GetSetting(name string) (string, bool) { return (*Executor)(h).getSetting(name) }
+func (h *host) GetSetting(name string) (string, bool) {
+	(*Executor)(h).recordSettingRead(name)
+	return (*Executor)(h).getSetting(name)
+}
 
 func (h *host) ListSettingNames() []string { return settings.ListNames() }
 

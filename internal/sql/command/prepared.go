@@ -3,6 +3,7 @@ package command
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
@@ -91,12 +92,34 @@ func (e *Executor) resolveParameterTypes(source *compiler.Statement, declared co
 	return compiled.ParameterTypes, nil
 }
 
+// planPrepared plans node, the query of prepared, with the statement's final parameter types. It also returns their signature.
+func (e *Executor) planPrepared(p *portal.Portal, prepared *portal.Prepared, source *compiler.Statement, node *pg.Node) (*exec.Statement, compiler.Signature, error) {
+	prepared.ForgetExecution()
+	compiled, err := e.planQuery(p, source, node, prepared.Signature)
+	if err != nil {
+		return nil, prepared.Signature, err
+	}
+	signature := prepared.GetSignature(compiled.ParameterTypes)
+	if signature != prepared.Signature {
+		compiled, err = e.planQuery(p, source, node, signature)
+	}
+	return compiled, signature, convertReplanningError(err)
+}
+
+// convertReplanningError makes the driver prepare a statement again if its final parameter types no longer fit.
+func convertReplanningError(err error) error {
+	if err != nil && sqlstate.Convert(err).Code[:2] == "42" {
+		return portal.ErrStaleStatement
+	}
+	return err
+}
+
 // decodeUtilityArguments returns the arguments of a utility statement, which only the query of CREATE TABLE AS can read.
 func (e *Executor) decodeUtilityArguments(p *portal.Portal) (arguments exec.Arguments, err error) {
 	if len(p.Arguments) == 0 || ddl.FindTableQuery(p.Statement.Node) == nil {
 		return arguments, nil
 	}
-	if arguments.Types, err = e.resolveParameterTypes(p.Statement, p.Signature); err == nil {
+	if arguments.Types, _, err = e.resolvePreparedTypes(p.Prepared, p.Statement); err == nil {
 		arguments.Values, err = p.DecodeArguments(&e.environment.Settings, arguments.Types)
 	}
 	return arguments, err
@@ -151,10 +174,32 @@ func (e *Executor) DescribePrepared(name string) (parameterTypes []*types.Type, 
 	if err != nil {
 		return nil, result, err
 	}
-	if parameterTypes, err = e.resolveParameterTypes(source, described.Signature); err != nil {
+	return e.describePrepared(described, source)
+}
+
+// resolvePreparedTypes is resolveParameterTypes that prefers the final types of prepared. It also returns their signature.
+func (e *Executor) resolvePreparedTypes(prepared *portal.Prepared, source *compiler.Statement) ([]*types.Type, compiler.Signature, error) {
+	parameterTypes, err := e.resolveParameterTypes(source, prepared.Signature)
+	if err != nil {
+		return nil, "", err
+	}
+	signature := prepared.GetSignature(parameterTypes)
+	if signature != prepared.Signature {
+		parameterTypes, err = e.resolveParameterTypes(source, signature)
+	}
+	return parameterTypes, signature, convertReplanningError(err)
+}
+
+// describePrepared makes its result final, because a schema change must not alter what the client has seen.
+func (e *Executor) describePrepared(described *portal.Prepared, source *compiler.Statement) (_ []*types.Type, result output.Result, _ error) {
+	if !e.Runner.RetainsPortals() {
+		described.FixDescription()
+	}
+	parameterTypes, signature, err := e.resolvePreparedTypes(described, source)
+	if err != nil {
 		return nil, result, err
 	}
-	if result, err = e.describeStatement(source, described.Signature); err != nil {
+	if result, err = e.describeStatement(source, signature); err != nil {
 		return nil, result, err
 	}
 	if err := described.CheckColumns(result.Columns); err != nil {
@@ -187,27 +232,13 @@ func (e *Executor) DescribePortal(name string) (result output.Result, err error)
 	if err := e.checkNotFailed(described.Statement); err != nil {
 		return result, err
 	}
-	if result, err = e.describeStatement(described.Statement, described.Signature); err != nil {
-		return result, err
-	}
-	result.Formats = described.Formats
-	var parameterTypes []*types.Type
-	if described.Statement.Command != "" {
-		if parameterTypes, err = e.resolveParameterTypes(described.Statement, described.Signature); err != nil {
-			return result, err
-		}
-	}
-	if err := e.checkDescription(described.Statement); err != nil {
-		return result, err
-	}
 	if described.Statement.Command == "" {
 		// The result of FETCH or EXECUTE is fixed only for this portal, because the name may later denote another query.
 		described.Prepared = new(*described.Prepared)
 	}
-	described.DetachOutdatedDescription()
-	// A schema change must not alter what the client has seen.
-	described.Prepared.RecordPortalDescription(parameterTypes, result.Columns)
-	return result, described.Prepared.CheckColumns(result.Columns)
+	_, result, err = e.describePrepared(described.Prepared, described.Statement)
+	result.Formats = described.Formats
+	return result, err
 }
 
 // describeStatement returns the result that source would have, without executing it.
@@ -234,7 +265,25 @@ func (e *Executor) describeStatement(source *compiler.Statement, declared compil
 	if err != nil {
 		return output.Result{}, err
 	}
-	return output.Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}, nil
+	return output.Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}, e.waitForMigrations(compiled)
+}
+
+// waitForMigrations waits for the open transactions that alter the tables of a write, as PostgreSQL's Parse does. A read is
+// ordered before them.
+func (e *Executor) waitForMigrations(compiled *exec.Statement) error {
+	if !compiled.ModifiesData {
+		return nil
+	}
+	var spans []keys.Span
+	for _, table := range compiled.Tables {
+		if isPermanent(table) {
+			spans = append(spans, keys.MakePrefixSpan(catalog.MakeRecordKey(table.OID)))
+		}
+	}
+	if len(spans) == 0 || e.Runner.IsSnapshotOnly() {
+		return nil
+	}
+	return e.environment.Txn.WaitForAccess(e.environment.StatementContext, spans)
 }
 
 // executePrepare runs the PREPARE statement.
@@ -300,7 +349,7 @@ func (e *Executor) startExecute(p *portal.Portal, node *pg.ExecuteStmt) error {
 	if source.Command == "" {
 		return sqlstate.Unsupportedf("EXECUTE of a utility statement")
 	}
-	compiled, err := e.planQuery(p, source, source.Node, p.Executed.Signature)
+	compiled, _, err := e.planPrepared(p, p.Executed, source, source.Node)
 	if err != nil {
 		return err
 	}

@@ -54,6 +54,8 @@ type Environment struct {
 	domains domainCache
 	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.
 	callerWrites *callerWrites
+	// SessionReads is nil unless the rows of a cursor are being computed before their FETCH.
+	SessionReads SessionReads
 }
 
 // CatalogObserver collects a transaction's reads of the catalog.

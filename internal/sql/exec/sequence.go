@@ -107,6 +107,9 @@ func (s *SequenceState) GetCurrentValue(oid types.OID) (int64, error) {
 	if err != nil {
 		return 0, err
 	}
+	if reads := s.environment.SessionReads; reads != nil {
+		reads[oid] = func() any { return s.currentValues[oid] }
+	}
 	value, isDefined := s.currentValues[oid]
 	if !isDefined && s.MissingValueError != nil {
 		return 0, s.MissingValueError
@@ -119,6 +122,9 @@ func (s *SequenceState) GetCurrentValue(oid types.OID) (int64, error) {
 
 // GetLastValue implements lastval.
 func (s *SequenceState) GetLastValue() (int64, error) {
+	if reads := s.environment.SessionReads; reads != nil {
+		reads[s] = func() any { return s.currentValues[s.lastOID] }
+	}
 	if s.lastOID == 0 && s.MissingValueError != nil {
 		return 0, s.MissingValueError
 	} else if s.environment.Catalog.GetSequence(s.lastOID) == nil {

@@ -28,6 +28,11 @@ type scrollState struct {
 	outdatedRowCount int64
 	// recomputation is nil, or set from KeepRecomputation until it becomes source or the transaction ends.
 	recomputation *recomputation
+	// rewindCheck and hasSessionChanged are nil, or set from KeepRewindCheck and WatchSession until the transaction ends.
+	rewindCheck       *recomputation
+	hasSessionChanged func() bool
+	// reachedRowCount is the number of first rows that the cursor has reached.
+	reachedRowCount int64
 	// account is nil for a cursor that streams.
 	account      *admission.MemoryAccount
 	rows         [][]types.Datum
@@ -35,7 +40,7 @@ type scrollState struct {
 }
 
 func (c *scrollState) release() {
-	c.discardRecomputation()
+	c.stopWatchingInputs()
 	if c.source != nil {
 		c.source.CloseCursor()
 		c.source = nil
@@ -49,7 +54,7 @@ func (c *scrollState) release() {
 // seek moves a materialized cursor to position, and returns the row there or nil.
 func (c *scrollState) seek(position int64) []types.Datum {
 	index := min(max(position-c.streamedRowCount, 0), int64(len(c.rows))+1)
-	c.position = c.streamedRowCount + index
+	c.position, c.reachedRowCount = c.streamedRowCount+index, max(c.reachedRowCount, min(index, int64(len(c.rows))))
 	if index == 0 || index > int64(len(c.rows)) {
 		return nil
 	}
@@ -130,6 +135,8 @@ func (c *scrollState) markOutdatedRows() {
 func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 	if err := p.prepareMove(position); err != nil {
 		return nil, err
+	} else if p.scroll.isSessionOutdated(position) {
+		return nil, errSessionChanged
 	}
 	p.scroll.markOutdatedRows()
 	if 0 < position && position <= p.scroll.outdatedRowCount {
@@ -152,7 +159,8 @@ func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCo
 
 // NeedsPersist reports whether Persist must precede the commit of p's transaction.
 func (p *Portal) NeedsPersist() bool {
-	return p.IsHoldable && (p.scroll.getEffectCount != nil || p.scroll.needsRecomputation())
+	scroll := &p.scroll
+	return p.IsHoldable && (scroll.getEffectCount != nil || scroll.needsRecomputation() || scroll.needsRewindCheck() || scroll.isSessionOutdated(math.MaxInt64))
 }
 
 // IsMaterializedLazily is true from MaterializeLazily until Persist.
@@ -167,7 +175,12 @@ func (p *Portal) Persist() (err error) {
 	case scroll.hasEffects && !p.IsNoScroll:
 		return errRewindAtCommit
 	default:
-		if err = p.prepareMove(0); err == nil {
+		if err = p.checkRewind(); err == nil {
+			err = p.prepareMove(0)
+		}
+		if err == nil && scroll.isSessionOutdated(math.MaxInt64) {
+			err = errSessionChanged
+		} else if err == nil {
 			scroll.markOutdatedRows()
 			err = p.computeRows(math.MaxInt64)
 		}

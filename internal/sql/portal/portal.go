@@ -175,30 +175,6 @@ func (p *Portal) GetInputSize() int {
 // GetSerial returns the serial of a registered portal, and otherwise zero.
 func (p *Portal) GetSerial() Serial { return p.serial }
 
-// MakeDescribedSignature declares the described type of each binary argument that passes canRetainType, and otherwise inferredTypes.
-func (p *Portal) MakeDescribedSignature(inferredTypes []*types.Type) compiler.Signature {
-	oids := make([]types.OID, len(p.Arguments))
-	for index, argument := range p.Arguments {
-		described, inferred := p.Prepared.parameterTypes[index], inferredTypes[index]
-		oids[index] = inferred.OID
-		if !argument.IsNull && argument.Format != output.FormatText && canRetainType(described, inferred) {
-			oids[index] = described.OID
-		}
-	}
-	return compiler.MakeSignature(oids)
-}
-
-// canRetainType reports whether a client that encodes a value of type inferred as type described cannot round it.
-// Describe does not wait for a migration, so described can be a type that PostgreSQL would never have reported.
-func canRetainType(described, inferred *types.Type) bool {
-	if described.Element != nil && inferred.Element != nil {
-		described, inferred = described.Element, inferred.Element
-	}
-	isInteger := func(t *types.Type) bool { return t.Is(types.Int2) || t.Is(types.Int4) || t.Is(types.Int8) }
-	isString := func(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) }
-	return isInteger(described) && isInteger(inferred) || isString(described) && isString(inferred)
-}
-
 // DecodeArguments converts the portal's arguments to the types that its plan expects.
 func (p *Portal) DecodeArguments(settings *types.Settings, parameterTypes []*types.Type) ([]types.Datum, error) {
 	if len(p.Arguments) == 0 {
@@ -213,8 +189,6 @@ func (p *Portal) DecodeArguments(settings *types.Settings, parameterTypes []*typ
 			if err = types.CheckEncoding(argument.Value); err == nil {
 				parameters[index], err = expected.ParseText(settings, argument.Value)
 			}
-		case p.Prepared.parameterTypes != nil && !p.Prepared.parameterTypes[index].Is(expected):
-			return nil, ErrStaleStatement
 		default:
 			parameters[index], err = expected.ParseBinary(types.NewText(argument.Value).GetBytes())
 		}

@@ -2,6 +2,7 @@ package portal
 
 import (
 	"hash/maphash"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/sql/cache"
@@ -34,59 +35,58 @@ type Prepared struct {
 	// reservedSize is what the tenant's memory account holds for the statement.
 	reservedSize int64
 
-	// isDescribed is set once the client may rely on parameterTypes and the columns, of which it keeps only hashColumns.
-	isDescribed    bool
-	parameterTypes []*types.Type
-	columnsHash    uint64
-	// isExecuted is set once RecordExecution has set parameterTypes and columnsHash.
+	// A description is final once the client may rely on it. Until then, a retry can replace that of an execution.
+	areColumnsFinal, areParametersFinal bool
+	parameterTypes                      []*types.Type
+	columnsHash                         uint64
+	// isExecuted is set while parameterTypes and columnsHash are those of a finished execution.
 	isExecuted bool
-	// isPortalDescription is set if RecordPortalDescription has set columnsHash. isOutdated is set once CheckColumns has rejected
-	// that hash. From then on, only a portal with its own description can run.
-	isPortalDescription, isOutdated bool
-	// isDetached marks the copy of DetachOutdatedDescription. It keeps parameterTypes, which a portal's description does not show.
-	isDetached bool
 }
 
-// RecordDescription notes the first description that was verified against the latest catalog.
+// RecordDescription makes a description final, unless an earlier one is. It must have been verified against the latest catalog,
+// after any open migration of the statement's tables.
 func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column) {
-	if !p.isDescribed {
-		p.isDescribed, p.columnsHash = true, hashColumns(columns)
-		if !p.isDetached {
-			p.parameterTypes = parameterTypes
-		}
-	}
+	p.RecordExecution(parameterTypes, columns)
+	p.FixDescription()
 }
 
-// RecordPortalDescription is RecordDescription for the description of a portal.
-func (p *Prepared) RecordPortalDescription(parameterTypes []*types.Type, columns []plan.Column) {
-	p.isPortalDescription = p.isPortalDescription || !p.isDescribed
-	p.RecordDescription(parameterTypes, columns)
-}
-
-// DetachOutdatedDescription gives p an undescribed copy of its statement if that is outdated. The client must receive the description of p.
-func (p *Portal) DetachOutdatedDescription() {
-	if p.Prepared != nil && p.Prepared.isOutdated {
-		p.Prepared = new(*p.Prepared)
-		p.Prepared.isDescribed, p.Prepared.isPortalDescription, p.Prepared.isOutdated, p.Prepared.isDetached = false, false, false, true
-	}
-}
-
-// RecordExecution is RecordDescription after an execution. A retry can still replace the description of an unnamed statement,
-// until FixDescription.
+// RecordExecution notes the description under which the statement has run.
 func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.Column) {
-	if !p.isDescribed {
-		p.RecordDescription(parameterTypes, columns)
-		p.isDescribed, p.isExecuted = p.IsNamed, true
+	if !p.areColumnsFinal {
+		p.columnsHash, p.areColumnsFinal = hashColumns(columns), p.IsNamed
+	}
+	if !p.areParametersFinal {
+		p.parameterTypes = parameterTypes
+	}
+	p.isExecuted = true
+}
+
+// ForgetExecution precedes an execution, which may repeat one that ran under an outdated catalog.
+func (p *Prepared) ForgetExecution() { p.isExecuted = false }
+
+// FixDescription makes the description of the last execution final, if there was one. No retry may repeat that execution.
+func (p *Prepared) FixDescription() {
+	if p.isExecuted {
+		p.areColumnsFinal, p.areParametersFinal = true, true
 	}
 }
 
-// FixDescription makes the description of the last execution final, if there was one.
-func (p *Prepared) FixDescription() { p.isDescribed = p.isDescribed || p.isExecuted }
+// GetSignature returns the signature that gives the statement its final parameter types, if it has any. inferredTypes are those
+// that p.Signature gives under the current catalog.
+func (p *Prepared) GetSignature(inferredTypes []*types.Type) compiler.Signature {
+	if !p.areParametersFinal || slices.EqualFunc(p.parameterTypes, inferredTypes, (*types.Type).Is) {
+		return p.Signature
+	}
+	oids := make([]types.OID, len(p.parameterTypes))
+	for index, parameterType := range p.parameterTypes {
+		oids[index] = parameterType.OID
+	}
+	return compiler.MakeSignature(oids)
+}
 
 // CheckColumns fails if a schema change has altered the result that the client expects.
 func (p *Prepared) CheckColumns(columns []plan.Column) error {
-	if p.isOutdated || p.isDescribed && hashColumns(columns) != p.columnsHash {
-		p.isOutdated = p.isPortalDescription
+	if p.areColumnsFinal && hashColumns(columns) != p.columnsHash {
 		return ErrStaleStatement
 	}
 	return nil

@@ -47,6 +47,57 @@ func (c *scrollState) discardRecomputation() {
 	}
 }
 
+// stopWatchingInputs ends KeepRecomputation, KeepRewindCheck and WatchSession.
+func (c *scrollState) stopWatchingInputs() {
+	c.discardRecomputation()
+	if c.rewindCheck != nil {
+		c.rewindCheck.CloseCursor()
+	}
+	c.rewindCheck, c.hasSessionChanged = nil, nil
+}
+
+var errSessionChanged = sqlstate.Unsupportedf("continuing a SCROLL or WITH HOLD cursor after a change of a setting or a sequence value that its query reads").
+	WithHint("Declare the cursor after the change, or close it before.")
+
+// WatchSession follows Materialize. hasChanged reports whether the session's state differs from what p's query has read.
+func (p *Portal) WatchSession(hasChanged func() bool) { p.scroll.hasSessionChanged = hasChanged }
+
+// isSessionOutdated reports whether a move to position would make PostgreSQL compute a row under another session state.
+func (c *scrollState) isSessionOutdated(position int64) bool {
+	rowCount := int64(len(c.rows))
+	hasEnded := position > rowCount && c.reachedRowCount == rowCount && c.position > rowCount
+	return c.hasSessionChanged != nil && position > 0 && !hasEnded && c.hasSessionChanged()
+}
+
+// KeepRewindCheck is KeepRecomputation for the execution that checkRewind uses.
+func (p *Portal) KeepRewindCheck(execution *exec.Cursor, inputs Inputs) {
+	p.scroll.rewindCheck = &recomputation{Execution: Execution{Cursor: execution}, inputs: inputs}
+}
+
+func (c *scrollState) needsRewindCheck() bool {
+	return c.rewindCheck != nil && c.reachedRowCount > 0 && c.rewindCheck.inputs.HasChanged()
+}
+
+// checkRewind computes the reached rows again, as PostgreSQL's COMMIT may, and fails if they now have a side effect.
+func (p *Portal) checkRewind() error {
+	scroll := &p.scroll
+	if !scroll.needsRewindCheck() {
+		return nil
+	}
+	check := scroll.rewindCheck
+	scroll.rewindCheck = nil
+	defer check.CloseCursor()
+	effectCount := check.inputs.GetEffectCount()
+	for range scroll.reachedRowCount {
+		if _, err := check.NextRow(); err != nil {
+			return err
+		} else if check.inputs.GetEffectCount() != effectCount {
+			return errRewindAtCommit
+		}
+	}
+	return nil
+}
+
 // HasStoredRows reports whether Materialize has stored a row so far.
 func (p *Portal) HasStoredRows() bool { return len(p.scroll.rows) > 0 }
 
@@ -73,6 +124,7 @@ func (p *Portal) prepareMove(position int64) error {
 		return nil
 	}
 	scroll.recomputation, scroll.source, p.HasFailed = nil, &second.Execution, true
+	scroll.hasSessionChanged = nil
 	scroll.truncateRows(second.reachedPosition)
 	err := second.inputs.RunUnchanged(p.skipReachedRows)
 	p.HasFailed = err != nil

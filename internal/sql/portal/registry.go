@@ -349,7 +349,7 @@ func (r *Registry) ExpireRoutineCursors(loopCursors []*Portal) {
 // DiscardTransactionPortals closes the portals that end with their transaction.
 func (r *Registry) DiscardTransactionPortals() {
 	r.closePortals(func(candidate *Portal) bool {
-		candidate.scroll.discardRecomputation()
+		candidate.scroll.stopWatchingInputs()
 		return !candidate.IsHoldable
 	})
 }

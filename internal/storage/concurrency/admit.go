@@ -3,6 +3,7 @@ package concurrency
 import (
 	"cmp"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -47,10 +48,17 @@ func (a *attempt) admitLocked() error {
 			return err
 		}
 	}
-	if a.isHome && a.waitsForAccess() && a.tenant.locks.ExcludesReaders() {
+	if a.isHome && (a.waitsForAccess() && a.tenant.locks.ExcludesReaders() || a.isBehindMigrationLocked()) {
 		return message.StatusReadersExcluded
 	}
 	return a.checkSnapshotLocked()
+}
+
+// isBehindMigrationLocked implements message.Read.WaitsForMigration.
+func (a *attempt) isBehindMigrationLocked() bool {
+	read, isRead := a.request.Body.(*message.Read)
+	return isRead && read.WaitsForMigration && !a.tenant.locks.IsEmpty() &&
+		a.tenant.locks.IsBlocked(a.request.TxnID, &message.Lock{Span: keys.CatalogSpan, Mode: message.ModeAccess}, true)
 }
 
 // waitsForAccess reports whether the request precedes a read that has no lock, and must not pass a table lock.

@@ -121,6 +121,8 @@ func getModeConflict(left, right *lock) conflict {
 	var isConflict bool
 	reason := explicitConflict
 	switch {
+	case right.Mode == message.ModeAccess && left.ImpliedMode == message.ModeExcludeAll:
+		isConflict = true
 	case right.Mode.IsWrite():
 		return getWriteConflict(left, right)
 	case right.Mode == message.ModeUpdate:

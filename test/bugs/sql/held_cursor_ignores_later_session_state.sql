@@ -1,4 +1,4 @@
--- PostgreSQL calls the volatile functions of a held cursor at FETCH, so they see a later SET or nextval.
+-- PostgreSQL calls the volatile functions of a held cursor at FETCH, so they see a later SET or nextval. baltradb gives 0A000.
 CREATE SEQUENCE s;
 CREATE FUNCTION get_label() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN current_setting(''app.label''); END';
 SET app.label = 'old';
