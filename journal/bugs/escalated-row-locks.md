@@ -15,6 +15,9 @@ now repeats if any index has changed since its snapshot, because later reads the
 
 **Regression.** A block that had deleted 20,000 absent keys made every writer of that table wait without a bound, although PostgreSQL holds no lock there.
 The coordinator now records the indexes in which it has locked an existing row or written. Its heartbeats report an escalated row lock of any other index as unused, as they
-do for a single absent key, so the wait ends after 5 s. One existing row or write still makes the lock stand for every row of its index. Bounding that wait too would need the holder's keys, which escalation discards.
+do for a single absent key, so the wait ends after 5 s.
+
+**Open.** One existing row or write still makes the lock stand for every row of its index. Bounding that wait too would need the holder's keys, which escalation discards.
+The expected failure is test/bugs/transactions/escalated_lock_blocks_unrelated_row.
 
 **Tests.** In test/bugs/transactions: neighbor_locks_hide_free_rows, wait_for_bulk_update_ends_with_55P03, disjoint_absent_keys_wait and used_escalated_lock_keeps_waiters.

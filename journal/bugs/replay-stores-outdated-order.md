@@ -16,4 +16,6 @@ Otherwise it fails. It cannot take new values, because it does not repeat `setva
 **Tried and removed.** The retry of a single query also repeats the values of a sequence that the query has set, which the manual states. Renewing those passed every test but the one of that rule.
 But a leader change can skip values too, so a query that resets a sequence to number rows from 1 could then number them from above their count.
 
+**Open.** Such a query therefore still stores an outdated ID if it is retried after a deadlock. The expected failure is test/bugs/history/retry_after_setval_stores_outdated_order.
+
 **Tests.** `TestReplayRenewsStatementTimestamps`, `TestReplayFailsAfterAValueOfASetSequenceBecomesOutdated` and test/bugs/history/replay_stores_outdated_order.
