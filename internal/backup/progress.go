@@ -12,20 +12,46 @@ import (
 
 var errNoRound = errors.New("the backup store has not answered since the start of the node")
 
-// MeasureProgress reads the replicated backup state of the databases in spans. It fails unless the node leads those.
+// MeasureProgress is measureUploads with an unknown RestorableTime until the node has written its checkpoints of spans to the current store,
+// without which a restore may report an incomplete backup.
 func (u *Uploader) MeasureProgress(spans []keys.Span) (control.BackupProgress, error) {
-	progress, storeIDs := control.BackupProgress{RestorableTime: u.config.getTime()}, u.storeIDs.Load()
-	if storeIDs == nil {
+	progress, err := u.measureUploads(spans)
+	if err != nil {
+		return progress, err
+	}
+	var writtenSpans []keys.Span
+	if epoch := u.maintenance.checkpointEpoch.Load(); epoch != nil && slices.Contains(u.getCurrentStoreIDs(), epoch.storeID) {
+		writtenSpans = slices.Clone(epoch.writtenSpans)
+	}
+	for _, unwritten := range keys.DatabasesSpan.Subtract(writtenSpans) {
+		if slices.ContainsFunc(spans, unwritten.Overlaps) {
+			progress.RestorableTime = 0
+		}
+	}
+	return progress, nil
+}
+
+// getCurrentStoreIDs requires a round, but prefers the Setting, which may be newer.
+func (u *Uploader) getCurrentStoreIDs() []uint64 {
+	if cluster := u.config.Store.cluster; cluster != nil {
+		return cluster.GetSetting().StoreIDs
+	}
+	return *u.storeIDs.Load()
+}
+
+// measureUploads reads the replicated backup state of the databases in spans. It fails unless the node leads those.
+func (u *Uploader) measureUploads(spans []keys.Span) (control.BackupProgress, error) {
+	progress := control.BackupProgress{RestorableTime: u.config.getTime()}
+	if u.storeIDs.Load() == nil {
 		return progress, errNoRound
 	} else if err := u.GetRoundError(); errors.Is(err, errNoEpochMarker) {
 		// The store may have been emptied.
 		return progress, err
-	} else if cluster := u.config.Store.cluster; cluster != nil {
-		storeIDs = new(cluster.GetSetting().StoreIDs)
 	}
+	storeIDs := u.getCurrentStoreIDs()
 	visitDatabase := func(name string, state message.BackupState) {
 		// A database without a StoreID is new, and its first image has the time of its creation, or it predates the store.
-		if !slices.Contains(*storeIDs, state.StoreID) && (state.StoreID != 0 || state.PendingVersion == 0 || state.HasGap) {
+		if !slices.Contains(storeIDs, state.StoreID) && (state.StoreID != 0 || state.PendingVersion == 0 || state.HasGap) {
 			progress.Add(control.BackupProgress{OldestDatabase: name, PendingDatabaseCount: 1})
 		} else if state.PendingVersion != 0 {
 			progress.Add(control.BackupProgress{RestorableTime: state.PendingTime - 1, OldestDatabase: name, PendingDatabaseCount: 1})
@@ -39,7 +65,7 @@ func (u *Uploader) MeasureProgress(spans []keys.Span) (control.BackupProgress, e
 			return progress, control.ErrNotLeader
 		}
 		// An unfinished deletion is either unacknowledged, or has its tombstone.
-		err := errors.Join(u.node.ListBackupWork(span, visitDatabase, func(string, kv.Version) {}), u.node.ListMissingTombstones(span, *storeIDs, visitMissingTombstone))
+		err := errors.Join(u.node.ListBackupWork(span, visitDatabase, func(string, kv.Version) {}), u.node.ListMissingTombstones(span, storeIDs, visitMissingTombstone))
 		if err != nil {
 			return progress, err
 		}
@@ -47,7 +73,7 @@ func (u *Uploader) MeasureProgress(spans []keys.Span) (control.BackupProgress, e
 	return progress, nil
 }
 
-// MeasureOwnProgress is MeasureProgress for all ranges that the node leads. It reads no idle database.
+// MeasureOwnProgress is measureUploads for all ranges that the node leads. It reads no idle database.
 func (u *Uploader) MeasureOwnProgress() (control.BackupProgress, error) {
 	startTime := u.config.getTime()
 	if u.storeIDs.Load() == nil {
@@ -61,7 +87,7 @@ func (u *Uploader) MeasureOwnProgress() (control.BackupProgress, error) {
 			spans = append(spans, keys.MakePrefixSpan(homeKey))
 		}
 	}
-	progress, err := u.MeasureProgress(spans)
+	progress, err := u.measureUploads(spans)
 	progress.RestorableTime = min(progress.RestorableTime, startTime)
 	return progress, err
 }

@@ -13,7 +13,7 @@ import (
 )
 
 func (f *fixture) measureRestorableTimes() []int64 {
-	scanned, err := f.uploader.Load().MeasureProgress([]keys.Span{keys.ClusterSpan})
+	scanned, err := f.uploader.Load().measureUploads([]keys.Span{keys.ClusterSpan})
 	require.NoError(f.t, err)
 	own, err := f.uploader.Load().MeasureOwnProgress()
 	require.NoError(f.t, err)
@@ -72,7 +72,7 @@ func TestRestorableTimePrecedesTheCommitsDuringAGapImage(t *testing.T) {
 	}})
 	uploader.node = database.fixture
 	uploader.storeIDs.Store(&storeIDs)
-	progress, err := uploader.MeasureProgress([]keys.Span{keys.ClusterSpan})
+	progress, err := uploader.measureUploads([]keys.Span{keys.ClusterSpan})
 	require.NoError(t, err)
 	page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), 0)
 	require.NoError(t, err)
@@ -91,4 +91,18 @@ type replyObserver struct {
 func (s replyObserver) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
 	defer s.observeReply()
 	return s.Sender.Send(ctx, clusterKey, request)
+}
+
+func TestRestorableTimeIsUnknownUntilTheCheckpoint(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.waitUntilUploaded()
+	f.stopUploader()
+	uploader := f.uploader.Load()
+	for _, hasCheckpoint := range []bool{true, false} {
+		progress, err := uploader.MeasureProgress([]keys.Span{keys.ClusterSpan})
+		require.NoError(t, err)
+		require.Equal(t, hasCheckpoint, progress.RestorableTime != 0)
+		uploader.maintenance.checkpointEpoch.Store(nil)
+	}
 }
