@@ -67,3 +67,6 @@ A test that holds a staged commit at a lag of 6 s had been changed to 8 s. The f
 has its former limit. That second is an estimate, not a measurement.
 
 Three lag tests failed under the race detector on a busy machine. One let real time add to the lag, so the fixtures now stop their wall clock. Two assumed that a wait ends only with the commit's own upload.
+
+commit_behind_validation_is_late failed on overloaded cores, where its validation took over 2 minutes. The waiting commit was acknowledged after 120.2 s, because that lag counted as a failing backup.
+The age of an undecided commit no longer counts toward that limit.

@@ -227,20 +227,22 @@ func TestCommitsWaitBeforeTheFirstRoundUnlessItFails(t *testing.T) {
 
 func TestUndecidedCommitHoldsBackLaterOnesButNotItself(t *testing.T) {
 	t.Parallel()
-	database := newMeasuredDatabase(t)
-	database.flushChanges()
-	decide := database.startUndecidedCommit(makeRows(8, 0, 2, makeRandomValue(64<<10)))
-	database.commitRows(makeRows(10, 0, 1, "pending"))
-	database.timeOffset.Add(int64(10 * time.Second))
-	database.Server.ObserveVersionClock(database.Server.GetVersionClock() + kv.Version((10 * time.Second).Microseconds()))
-	require.False(t, database.commitAndObserve(keys.AdvisoryLockIndexID, 1, func() {
-		decide()
+	for _, age := range []time.Duration{10 * time.Second, 3 * time.Minute} {
+		database := newMeasuredDatabase(t)
 		database.flushChanges()
-	}), "a lease is renewed")
-	require.True(t, database.commitAndObserve(9, 1, func() {
-		decide()
-		database.flushChanges()
-	}))
+		decide := database.startUndecidedCommit(makeRows(8, 0, 2, makeRandomValue(64<<10)))
+		database.commitRows(makeRows(10, 0, 1, "pending"))
+		database.timeOffset.Add(int64(age))
+		database.Server.ObserveVersionClock(database.Server.GetVersionClock() + kv.Version(age.Microseconds()))
+		require.False(t, database.commitAndObserve(keys.AdvisoryLockIndexID, 1, func() {
+			decide()
+			database.flushChanges()
+		}), "a lease is renewed")
+		require.True(t, database.commitAndObserve(9, 1, func() {
+			decide()
+			database.flushChanges()
+		}))
+	}
 }
 
 func TestNoCommitWaitsForASilentStore(t *testing.T) {

@@ -37,7 +37,9 @@ type backupForecast struct {
 	// pendingTime is the time of the backlog's oldest change in Unix microseconds, and lag its age.
 	pendingTime int64
 	lag         time.Duration
-	isLate      bool
+	// undecidedAge is the part of lag that an undecided commit explains.
+	undecidedAge time.Duration
+	isLate       bool
 	// isUrgent is set if the upload should start before the next round.
 	isUrgent bool
 }
@@ -65,7 +67,7 @@ func (a *attempt) forecastBackupLocked(commitSize int) (forecast backupForecast)
 		return forecast
 	}
 	now := listener.GetWallTime().UnixMicro()
-	forecast.pendingTime = now - undecidedAge.Microseconds()
+	forecast.pendingTime, forecast.undecidedAge = now-undecidedAge.Microseconds(), undecidedAge
 	if state.PendingVersion != 0 {
 		forecast.pendingTime = min(forecast.pendingTime, max(state.PendingTime, backlog.uploadedTime))
 	}
@@ -147,7 +149,7 @@ func (a *attempt) waitForUploadLocked(forecast backupForecast) error {
 	home, listener, name := a.view, a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix)
 	// The report of a change follows its application, and may not have arrived.
 	listener.ObserveChange(name, forecast.pendingTime, false)
-	if forecast.lag > maxHeldBackupLag || !listener.ExpediteUpload(name, forecast.pendingTime) {
+	if forecast.lag-forecast.undecidedAge > maxHeldBackupLag || !listener.ExpediteUpload(name, forecast.pendingTime) {
 		return nil
 	}
 	// The wait does not count toward lock_timeout.
