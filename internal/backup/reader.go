@@ -154,8 +154,11 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	if err != nil || len(deletionTimes) == 0 {
 		return err
 	}
-	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	// A written tombstone is an answer of the store, and restarts the timeout.
+	timeout := time.AfterFunc(probeTimeout, func() { cancel(errNoProgress) })
+	defer timeout.Stop()
 	storeIDs, err := r.config.loadStoreIDs(ctx)
 	for id, deletionTime := range deletionTimes {
 		database, deletionTime := databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime())
@@ -163,11 +166,12 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 			err = r.config.Store.writeTombstone(ctx, database, deletionTime)
 		}
 		if err == nil {
+			timeout.Reset(probeTimeout)
 			err = r.config.recordDeletion(ctx, storeIDs[0], database, deletionTime)
 		}
 	}
 	if err != nil {
-		return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
+		return fmt.Errorf("%w, so a restore of the fleet would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, cmp.Or(context.Cause(ctx), err))
 	}
 	if err := r.config.getManifestWriter().MergeSegments(ctx); err != nil {
 		r.config.Logger.Debug("cannot merge the manifest segments of deletions; the next deletion retries", "error", err)

@@ -14,6 +14,8 @@ import (
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 const (
@@ -80,7 +82,7 @@ func (c *StoreCoordinator) runStep(ctx context.Context, node Node, setting Setti
 		}
 	}()
 	if setting.Epoch == 0 {
-		return c.initializeSetting(ctx)
+		return c.initializeSetting(ctx, node)
 	} else if next, err := c.followBundledStore(ctx, setting); err != nil {
 		return err
 	} else if !reflect.DeepEqual(next, setting) {
@@ -152,7 +154,7 @@ func (c *StoreCoordinator) followBundledStore(ctx context.Context, setting Setti
 }
 
 // initializeSetting adopts the identity of a store from before the Setting. It creates none in a possible mount point of that store.
-func (c *StoreCoordinator) initializeSetting(ctx context.Context) error {
+func (c *StoreCoordinator) initializeSetting(ctx context.Context, node Node) error {
 	if c.flags.Store == nil {
 		return nil
 	}
@@ -164,7 +166,7 @@ func (c *StoreCoordinator) initializeSetting(ctx context.Context) error {
 	next := Setting{URL: store.location, Window: cmp.Or(c.flags.InitialWindow, DefaultWindow)}.makeNextEpoch()
 	if c.flags.IsBundled {
 		next.BundledURL = next.URL
-	} else if len(ids) == 0 && store.location == c.flags.Format3Directory {
+	} else if len(ids) == 0 && c.mayBeFormat3Directory(store, node) {
 		return fmt.Errorf(`--backup-url %s lacks the cluster's backup; mount the store, or start a new backup with "baltradb backup set-store"`, store.location)
 	}
 	if next.StoreIDs, err = store.loadStoreIDs(ctx, c.flags.getTime()); err != nil {
@@ -173,6 +175,18 @@ func (c *StoreCoordinator) initializeSetting(ctx context.Context) error {
 		return err
 	}
 	return c.replaceSetting(ctx, Setting{}, next)
+}
+
+// mayBeFormat3Directory is true for every directory if this node has recorded none, but has replicas that storage format 3 has uploaded.
+func (c *StoreCoordinator) mayBeFormat3Directory(store *Store, node Node) (hasUploads bool) {
+	if _, isDirectory := store.bucket.(*directoryBucket); !isDirectory || c.flags.Format3Directory != "" {
+		return store.location == c.flags.Format3Directory
+	}
+	visitDatabase := func(_ string, state message.BackupState) {
+		hasUploads = hasUploads || getIdentityTime(state.StoreID) != 0
+	}
+	err := node.ListBackupWork(keys.ClusterSpan, visitDatabase, func(string, kv.Version) {})
+	return hasUploads || err != nil
 }
 
 // settleEpoch makes the markers of the written stores agree with setting, once per epoch and settlementInterval.
