@@ -16,7 +16,7 @@ import (
 
 const description = `A multi-tenant, PostgreSQL-compatible distributed database.
 
-Start a local cluster with "baltradb dev". Every flag can also be set as BALTRADB_<FLAG> in the environment.`
+Start a local cluster with "baltradb dev". Most flags can also be set as BALTRADB_<FLAG> in the environment.`
 
 type commandLine struct {
 	Dev     devCommand     `cmd:"" group:"Run a cluster" help:"Start a cluster on loopback, one process per node."`

@@ -31,7 +31,7 @@ measure from acknowledgments, which is the same where nothing waits. On b8828e1,
 
 **Later.** These waits bound the commits that a lost cluster lacks, but [not their age](slow-link-delays-acknowledged-commits.md).
 
-**Open.** At 62192f4, on an overloaded machine, test/bugs/backup/bulk_updates_exceed_backup_lag failed: a restore lacked 13 s of commits. Two runs with
+**Fixed later.** At 62192f4, on an overloaded machine, test/bugs/backup/bulk_updates_exceed_backup_lag failed: a restore lacked 13 s of commits. Two runs with
 load averages of 59 and 119 on 32 cores did not repeat that, and lacked at most 8.9 s. By reading, the wait precedes a commit, so one that starts at a lag of 8.4 s and needs seconds of a starved processor is acknowledged beyond 10 s.
 No earlier wait bounds that time. A wait after every commit does, and [was tried](slow-link-delays-acknowledged-commits.md#open).
 

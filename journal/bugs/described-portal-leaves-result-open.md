@@ -24,3 +24,5 @@ Tests: `TestDescribedPortalNeverReinterpretsBinaryArgument`, test/bugs/clients/d
 
 **Third regression,** from a fifth tester (a model). The kept types could date from an open migration, and a binary argument of the new type then kept getting `22P03` (described_portal_keeps_type_from_before_migration).
 Describe now [waits for the migration](text-argument-changes-type-after-ddl.md), which replaces the repairs of all three.
+
+[A description that waits for the migration](text-argument-changes-type-after-ddl.md) has since replaced the mechanism that `TestPortalCanReplaceDescriptionFromMigration` tested, so that test no longer exists.

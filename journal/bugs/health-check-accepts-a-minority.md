@@ -17,3 +17,5 @@ While no node is healthy, HAProxy now chooses any that answers its check (`TestL
 **What remains.** A query node stays healthy if its side serves even one range, or if its cached routes do not cover all databases.
 
 **Tests.** `TestQuorumIsLostOnlyIfEveryRangeIsKnownToLackIt` and test/bugs/clients/haproxy_keeps_minority_query_node.
+
+[A health check that follows requests](../stable-overload.md#health) has since replaced the mechanism that `TestQuorumIsLostOnlyIfEveryRangeIsKnownToLackIt` tested, so that test no longer exists.

@@ -14,6 +14,8 @@ Repeating the full confirmation in each round was rejected. A silent witness wou
 and one unmounted node would stop the backup while another is down.
 
 **Cost.** Four requests per storage node every 2 s, to the five oldest nodes, and none to the store. The backup of a node's databases pauses from the revocation until the handover.
-Three or more nodes [keep uploading to the former store](partial-store-change-stops-backup.md#open).
+Three or more nodes [keep uploading to the former store](partial-store-change-stops-backup.md#fixed-later).
 
 **Tests.** `TestNodeStopsUploadingToAFormerStore`, `TestOnlyAMajorityWithOneStoreRevokesAConfirmation` and test/bugs/backup/node_keeps_uploading_to_former_store.
+
+[A replicated setting](../backup-store-setting.md) has since replaced the mechanism that `TestNodeStopsUploadingToAFormerStore` and `TestOnlyAMajorityWithOneStoreRevokesAConfirmation` tested, so those tests no longer exist.

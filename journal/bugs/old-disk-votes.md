@@ -81,7 +81,7 @@ restored from disk copies of this format needs an empty backup store.
 **Tests.** `internal/storage/simulation/old_disk_test.go`, `TestCopiedLogIsRecognized`, `TestLogOnAnotherVolumeIsACopy`, `TestBackupStoreExposesARestoredVolume`,
 `TestQueryNodeExposesARestoredVolume`; test/bugs/replication/{old_copy_votes_with_all_peers,old_copy_votes_without_peer},
 test/bugs/replication/{restored_new_volume_votes,old_copy_overwrites_files,chown_keeps_node_from_majority,waiting_node_reports_health,recovery_refuses_old_survivor,upgrade_after_rollback_never_serves,accepted_old_disks_*}. The last three now also accept a refusal that names the cause.
-test/bugs/replication/restored_volume_votes_without_witness shows what remains, and is expected to fail. It used to restore to a new volume, as restored_new_volume_votes does, and now rolls back in place.
+test/bugs/replication/restored_volume_votes_without_witness showed what remained, until the change below. It used to restore to a new volume, as restored_new_volume_votes does, and now rolls back in place.
 
 ## The other promise is now kept
 

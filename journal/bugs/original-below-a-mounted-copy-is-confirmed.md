@@ -21,3 +21,5 @@ The test is test/bugs/backup/deletion_below_mounted_copy_is_lost.
 
 A review of that fix found one gap. Pending searches are stored by their start key, so a new leadership of the first range replaced the search of all keys, if a failed round had left that pending. The wider one now stays.
 The test is `TestLeadershipOfTheFirstRangeKeepsAPendingSearchOfAllKeys`.
+
+[A replicated setting](../backup-store-setting.md) has since replaced the mechanism that `TestOriginalBelowAMountedCopyAcknowledgesNoSnapshot` and `TestNewNodeConfirmsNoDirectoryThatAWitnessFindsReplaced` tested, so those tests no longer exist.

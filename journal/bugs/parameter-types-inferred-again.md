@@ -17,3 +17,5 @@ drivers prepare again remains.
 `numeric`, and every execution stored 1234570 for 1234567.89. The described type now stays only between integer types, between `text` and `varchar`, and between
 their arrays, and never for a text argument. The cost is that any other change gives the `0A000` that makes drivers prepare again, as in release b8828e1, where PostgreSQL converts.
 Tests: `TestArgumentDescribedDuringMigrationIsNotRounded`, test/bugs/clients/statement_described_during_migration_rounds_values.
+
+[A description that waits for the migration](text-argument-changes-type-after-ddl.md) has since replaced the mechanism that `TestArgumentDescribedDuringMigrationIsNotRounded` tested, so that test no longer exists.

@@ -17,7 +17,7 @@ Neither store had the 20 s old commits of 15 to 18 of 24 databases.
 
 The following stayed open until [a replicated setting](../backup-store-setting.md) replaced the voting on stores.
 
-These cases in test/bugs/backup are expected failures.
+These cases in test/bugs/backup were expected failures.
 
 **store_change_of_newest_nodes_stops_backup.** The six newest of nine nodes have the new store. Their witnesses do not confirm it, and they are too many to hand over their leaderships. b8828e1 passes this case.
 A failed attempt also confirmed the store of most storage nodes, and refused a tombstone while another store could have most nodes. It passed this case, but not one with five of ten nodes.
@@ -27,3 +27,5 @@ By the code, a node with the former store is in the same state after a restart, 
 
 **three_nodes_keep_former_store.** Three of seven nodes upload to the former store, and report no lag. `backup restore` of the new store exits with 0 without their databases.
 Stopping these uploads was tried, and is the bug above.
+
+[A replicated setting](../backup-store-setting.md) has since replaced the mechanism that `TestConfirmationIsRevokedOnlyIfEveryRangeHasAReplicaWithTheOtherStore` tested, so that test no longer exists.

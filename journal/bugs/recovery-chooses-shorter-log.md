@@ -12,3 +12,5 @@ its last entry is committed only later.
 **Cost.** None.
 
 **Tests.** test/bugs/operations/recover_picks_shorter_log, `TestRecoveryChoosesTheLongestLogOfTheNewestGroup`.
+
+[One durable plan](../recovery-plan.md) has since replaced the mechanism that `TestRecoveryChoosesTheLongestLogOfTheNewestGroup` tested, so that test no longer exists.

@@ -15,3 +15,5 @@ has been removed, or waits for a snapshot, so it has no commit that the recovery
 **Cost.** None. The node protocol changes.
 
 **Tests.** `TestNodeWithoutAReplicaIsNoPartOfAMajority`, `TestSurvivorThatMissedAMoveIsRecoveredBesideTheFormerMember`.
+
+[One durable plan](../recovery-plan.md) has since replaced the mechanism that `TestNodeWithoutAReplicaIsNoPartOfAMajority` tested, so that test no longer exists.

@@ -8,7 +8,7 @@
 
 **Fix.** The refusal only expires the confirmation's time, so every later tombstone asks again.
 
-**Cost.** Such nodes keep uploading to the former store, [as they do without deletions](partial-store-change-stops-backup.md#open).
+**Cost.** Such nodes keep uploading to the former store, [as they do without deletions](partial-store-change-stops-backup.md#fixed-later).
 
 **Tests.** `TestRefusedTombstoneKeepsTheConfirmationOfUploads`, test/bugs/backup/deletion_during_store_change_stops_backup.
 
@@ -17,4 +17,6 @@
 The following stayed open until [a replicated setting](../backup-store-setting.md) replaced the voting on stores.
 
 Another independent tester (a model) showed that such a node no longer hands over its leaderships. Its deletions then get 503, and no tombstone, until at most two nodes have the former store.
-The fix stays, because those deletions are not acknowledged, while the commits were. No other fix was tried. The expected failure is test/bugs/backup/deletion_during_store_change_has_no_tombstone.
+The fix stays, because those deletions are not acknowledged, while the commits were. No other fix was tried. The expected failure was test/bugs/backup/deletion_during_store_change_has_no_tombstone.
+
+[A replicated setting](../backup-store-setting.md) has since replaced the mechanism that `TestRefusedTombstoneKeepsTheConfirmationOfUploads` tested, so that test no longer exists.

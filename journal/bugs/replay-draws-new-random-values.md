@@ -12,3 +12,5 @@ The first 1,024 readings of `clock_timestamp()` and `timeofday()` in a statement
 **Cost.** About 400 bytes for each recorded statement that draws a value.
 
 **Tests.** `TestReplayRepeatsRandomValuesAndClockReadings`, and test/bugs/history/deadlock_error_after_random_default.
+
+[A single replay](../single-replay.md) has since replaced the mechanism that `TestReplayRepeatsRandomValuesAndClockReadings` tested, so that test no longer exists.

@@ -51,3 +51,5 @@ which row or result, and a wrong guess would commit a wrong balance again.
 | replay_pins_unseen_audit_sequence, replay_pins_unseen_clock_reading | The replay pins an unseen source that the statement with the seen ID also uses, and does so for all earlier statements. |
 | replay_fails_after_limited_index_scan | The insert reads thousands of unchanged rows through an index, under `LIMIT`. The cause was not traced. |
 | None | More than five statements need a pin, `currval` follows an audited `UPDATE`, or a statement reads the clock over 1,024 times. |
+
+[A single replay](../single-replay.md) has since replaced the mechanism that `TestReplayComparesOnlyRowsThatDependOnAnOutdatedValue`, `TestReplayKeepsIDShownByAFailedStatement`, `TestReplayKeepsReturnedIDAfterAChangedCounter` and `TestReplayRepeatsRandomValuesAndClockReadings` tested, so those tests no longer exist.

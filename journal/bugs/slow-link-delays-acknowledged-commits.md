@@ -32,7 +32,7 @@ measured upload looks the same to the node. Only acknowledging every commit afte
 
 Only commit_after_link_slows_is_late is still open. [One backpressure rule](../backup-lag.md) has since fixed the other cases below.
 
-These cases in test/bugs/backup are expected failures. Two remedies were built, and measured in three alternating runs on a busy machine. Each passed one run of its cases, and was removed.
+These cases in test/bugs/backup were expected failures. Two remedies were built, and measured in three alternating runs on a busy machine. Each passed one run of its cases, and was removed.
 
 **Acknowledging every commit after its upload** covers commit_after_link_slows_is_late, commit_below_minimum_link_rate_is_late, commit_with_repeated_upload_is_late and commits_of_many_databases_exceed_link.
 With MinIO on the same machine, one client's median commit took 26 to 31 ms in place of 2.3 to 4.3 ms. Each commit made an object: 271 to 358 in 10 s, in place of 2 or 3.

@@ -11,3 +11,5 @@
 **Cost.** Such a clone takes longer by its upload.
 
 **Tests.** `TestCloneWithinTheCapacityIsAcknowledgedAfterItsUpload`, test/bugs/backup/commit_behind_small_clones_is_late.
+
+[One backpressure rule](../backup-lag.md) has since replaced the mechanism that `TestCloneWithinTheCapacityIsAcknowledgedAfterItsUpload` tested, so that test no longer exists.

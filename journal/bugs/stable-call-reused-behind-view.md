@@ -10,6 +10,6 @@
 
 **Cost.** One call for each outer row. An `EXISTS` or `IN` that contains such a subquery over the outer row does not become a join.
 
-**Open.** A view's column is [computed once for all its uses](stable-view-column-runs-once.md).
+**Documented difference.** A view's column is [computed once for all its uses](stable-view-column-runs-once.md).
 
 **Test.** `TestSQL/query/stable_calls_in_subqueries`.

@@ -1,4 +1,4 @@
-"""Promise X4 (docs/backup.md): a deletion during a change of the store is confirmed, and is final in each store that a restore accepts.
+"""Promise (docs/backup.md): a deletion during a change of the store is confirmed, and is final in each store that a restore accepts.
 
 A stalled object holds back the copy of `backup set-store`. Meanwhile each storage node is killed and restarted, and 24 databases are deleted.
 Each name must get 404 within 45 s. Both stores are restored before and after the end of the change. CONTROL=1 restarts no node.

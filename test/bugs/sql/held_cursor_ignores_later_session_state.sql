@@ -8,7 +8,9 @@ DECLARE labels CURSOR WITH HOLD FOR SELECT get_label();
 DECLARE numbers CURSOR WITH HOLD FOR SELECT currval('s');
 SET app.label = 'new';
 SELECT nextval('s');
+SAVEPOINT before_fetch;
 FETCH labels;
+ROLLBACK TO before_fetch;
 FETCH numbers;
 COMMIT;
 -- Its COMMIT rewinds a held cursor that can scroll, and so calls the functions of the fetched rows again.
