@@ -13,4 +13,5 @@ That also fences the collector, which shares the sender.
 
 **Cost.** These refusals count in `backup_failures_total` until the plan ends.
 
-**Test.** test/bugs/replication/slow_recovery_discards_uploaded_commits.
+**Tests.** test/bugs/replication/slow_recovery_discards_uploaded_commits. `TestRangeRecovery` showed the same bug as a split database with part of a transaction:
+at seeds 1 and 18, 3 of 32 runs failed without the fix, and 0 of 60 with it.
