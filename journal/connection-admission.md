@@ -83,6 +83,7 @@ The first five ran with goroutines, once each. That version's p99 at 1,500/s fro
 - **The p99 misses its target of twice the quiet one.** It is 3 to 5 times that at 1,500/s. A waiting login still holds its TLS state, and the node collects every 3 s.
 - **A storm that shares every attribute cannot be told apart.** Above the node's rate of key exchanges, the new connections of its neighbors fail too.
   In a profile of that case, handshakes had 51% of the processor, statements 27% and logins 2%, so no order of the queue can serve all of them.
+  The expected failure is test/bugs/containment/connection_storm_fails_neighbor_logins. In two runs, 128 and 150 of 239 first queries failed at 2,500 connections/s.
 - Accepting a connection and reading its ClientHello costs about 130 µs. Beyond the rate that this allows, connections wait in the kernel's backlog, in order of arrival.
 - Steps are counted and not timed, so an RSA certificate gets a larger share of the CPU. That was not measured.
 

@@ -8,6 +8,7 @@ import re
 import ssl
 import subprocess
 
+from certificate import create_certificate
 from cluster import BALTRADB, PASSWORD, wait_until
 
 CONFIG_PATH = pathlib.Path(os.environ.get("HAPROXY_CONFIG", pathlib.Path(BALTRADB).resolve().parent.parent / "deploy" / "haproxy.cfg"))
@@ -24,9 +25,7 @@ class Balancer:
         self.certificate_path = os.path.join(cluster.directory, "tls.pem")
 
     def __enter__(self):
-        key_path, affinity_ports = self.certificate_path + ".key", f"{self.affinity_ports[0]}-{self.affinity_ports[-1]}"
-        subprocess.run(["openssl", "req", "-x509", "-newkey", "ec", "-pkeyopt", "ec_paramgen_curve:P-256", "-nodes", "-subj", "/CN=localhost",
-                        "-addext", "subjectAltName=IP:127.0.0.1", "-keyout", key_path, "-out", self.certificate_path], check=True, capture_output=True)
+        key_path, affinity_ports = create_certificate(self.certificate_path), f"{self.affinity_ports[0]}-{self.affinity_ports[-1]}"
         self.tls_context = ssl.create_default_context(cafile=self.certificate_path)
         for node in self.cluster.get_nodes("query"):
             self.cluster.kill_node(node)
