@@ -50,6 +50,9 @@ Snapshots alone [lost a block](bugs/quarantine-discards-readable-copies.md) when
 This is tried first, because it moves kilobytes and keeps the replica in service. The quarantine remains for copies above 1 MiB, and for a replica that lags or whose split has read corruption.
 In one run of seven rounds of corruption on one to three nodes, beside 28,783 writes, no statement failed, the slowest took 2.4 s during restarts, and every row matched on every leader.
 
+An independent test found two errors in the choice of a copy. The last answer replaced the others, so a slow, lagging peer prevented the repair; a usable copy now stays.
+A bulk write that was applied just before the patch could outdate the copy, and the replica was then quarantined without a confirmation; the sources are now checked again after that write.
+
 ## The scrubber
 
 An iterator would fill the block cache, and skip filters and shadowed blocks. Buffered reads would verify the page cache and not the disk, and `POSIX_FADV_DONTNEED` would evict
@@ -79,7 +82,7 @@ The key is now the separator, two zero bytes and the table's number.
 - Corruption of the Raft log, the manifest or a node's own keys, and any I/O error, still stop the node.
 - While a last copy stays corrupt, its table is not patched for any other range either. Compactions pause for 1 s after each failure, so [level 0 grows](bugs/corrupt-last-copy-stalls-compactions.md).
 - A peer verifies its replica through the block cache. Damage that the cache hides, or that follows the verification, can leave a corrupt last copy beside quarantined ones.
-- An intact replica that lags beyond the retained log cannot repair a block that is corrupt on both others.
+- An intact replica that lags beyond the retained log [cannot repair](bugs/lagging-replica-cannot-repair.md) a block that is corrupt on both others.
 - A table is patched only after peers have verified all its ranges. That can take long for a table of level 0 with a corrupt index.
 - Pebble repeats the initial collection of statistics while a table's footer or properties are corrupt. That was a busy loop until the error callback slept for 100 ms.
 - A reopening node does not hand over its leaderships first, and two nodes can reopen together.

@@ -5,12 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/recovery"
+	"github.com/baltra/baltradb/internal/storage/engine"
 )
 
 // Checkpoint describes a Pebble checkpoint with the keys of a replica that a snapshot has replaced while they might have had no
@@ -93,6 +95,24 @@ func (s *Store) ListCheckpoints() (checkpoints []*Checkpoint, err error) {
 		return err == nil
 	})
 	return checkpoints, errors.Join(err, scanError)
+}
+
+// quarantineCheckpoints adds to the applier's batch the quarantine of each checkpoint that would lose keys by the patch of damage, through its hard link.
+func (s *Store) quarantineCheckpoints(damage *engine.Damage) error {
+	fs := s.config.Engine.FS
+	checkpoints, err := s.ListCheckpoints()
+	for _, checkpoint := range checkpoints {
+		path, _ := s.getCheckpointPaths(checkpoint)
+		_, statError := fs.Stat(fs.PathJoin(path, fs.PathBase(damage.Path)))
+		if errors.Is(statError, os.ErrNotExist) || !slices.ContainsFunc(damage.ListClusterSpans(), checkpoint.Descriptor.Span.Overlaps) {
+			continue
+		}
+		s.config.Logger.Error("a checkpoint is corrupt, so no recovery will read it", "directory", checkpoint.Name)
+		checkpoint.IsQuarantined = true
+		encoded, encodeError := json.Marshal(checkpoint)
+		err = errors.Join(err, encodeError, s.applier.batch.Set(checkpoint.makeKey(), encoded, nil))
+	}
+	return err
 }
 
 // DeleteCheckpoint requires that each key of checkpoint has a newer copy.

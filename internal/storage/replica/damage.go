@@ -173,7 +173,8 @@ func (s *Store) handleIntactAnswer(payload *codec.Decoder) {
 
 // addRepair is step 3. Without the deletion, the patch would uncover the keys that the corrupt blocks have deleted, also where
 // the block cache hides them from a snapshot's installation, and outside every replica.
-func (s *Store) addRepair(damage *engine.Damage, affected []*replica) (err error) {
+func (s *Store) addRepair(damage *engine.Damage, affected []*replica) error {
+	err := s.quarantineCheckpoints(damage)
 	for _, stored := range damage.Spans {
 		err = errors.Join(err, s.applier.batch.DeleteRange(stored.Start, stored.End, nil))
 	}
@@ -192,7 +193,8 @@ func (s *Store) addRepair(damage *engine.Damage, affected []*replica) (err error
 func (s *Store) startPatch(damage *engine.Damage, affected []*replica) {
 	s.applyBulkTasks()
 	s.commitBatch()
-	if s.isHalted.Load() || !s.checkError(s.addRepair(damage, affected)) {
+	// The bulk tasks may have outdated a copy, and a quarantine needs a confirmation.
+	if s.isHalted.Load() || !s.collectSources(affected) || !s.checkError(s.addRepair(damage, affected)) {
 		s.applier.batch.Reset()
 		return
 	}

@@ -62,8 +62,12 @@ func (s *Store) handleSpanCopy(payload *codec.Decoder) {
 	for _, other := range tracker.spanCopies {
 		totalBytes += len(other.Chunk)
 	}
-	if decoder.Err() == nil && totalBytes <= maxTotalSpanCopyBytes {
-		tracker.spanCopies[received.state.descriptor.RangeID] = received
+	if decoder.Err() != nil || totalBytes > maxTotalSpanCopyBytes {
+		return
+	}
+	// A usable copy stays, because a lagging peer may always answer last.
+	if r := s.directory.byID[received.state.descriptor.RangeID]; r != nil && r.isInitialized() && s.findSpanCopy(r) == nil {
+		tracker.spanCopies[r.rangeID] = received
 	}
 }
 

@@ -78,6 +78,8 @@ type node struct {
 	maxLogWriteDelay time.Duration
 	// extraLogWriteDelay is added while the disk is slow.
 	extraLogWriteDelay time.Duration
+	// extraBackgroundDelay precedes each background task.
+	extraBackgroundDelay time.Duration
 	// ledTerms holds the latest term in which each replica was elected.
 	ledTerms   map[raftlog.GroupID]uint64
 	startCount uint64
@@ -249,6 +251,9 @@ func (n *node) drawTaskDelay(kind replica.TaskKind) time.Duration {
 	}
 	if kind == replica.LogWriteTask && n.maxLogWriteDelay+n.extraLogWriteDelay > 0 {
 		return c.drawDuration(n.maxLogWriteDelay) + n.extraLogWriteDelay
+	}
+	if kind == replica.BackgroundTask && n.extraBackgroundDelay > 0 {
+		return n.extraBackgroundDelay
 	}
 	return c.drawDuration(100 * time.Microsecond)
 }

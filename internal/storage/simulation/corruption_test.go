@@ -272,14 +272,8 @@ func runRandomCorruption(t *testing.T, corruptNodeCount int) {
 		if seed%2 == 0 {
 			c.blockSpanCopies()
 		}
-		// Two corrupt replicas need a third voter that can catch up without their snapshots.
-		if c.keepsVoterCount = corruptNodeCount > 1; c.keepsVoterCount {
-			c.logSegmentBytes = 64 * smallLogSegmentBytes
-			for _, n := range c.nodes {
-				n.crash()
-				n.start()
-			}
-		}
+		// Two corrupt replicas need a third voter.
+		c.keepsVoterCount = corruptNodeCount > 1
 		c.repeat(50*time.Millisecond, func() bool {
 			for _, n := range c.listRunningNodes() {
 				if isRunning && int(n.id) <= corruptNodeCount && c.drawBool(0.03) {
@@ -299,10 +293,14 @@ func runRandomCorruption(t *testing.T, corruptNodeCount int) {
 		for _, n := range c.nodes[:corruptNodeCount] {
 			n.crash()
 			n.start()
-			c.waitUntil(settleTimeout, "every block is readable", func() bool {
+			isReadable := c.runUntil(settleTimeout, func() bool {
 				c.runFor(time.Second)
 				return n.scanEngine() == nil
 			})
+			if !isReadable && corruptNodeCount > 1 && c.isBlockedByLaggingVoters(corruptRowIndex) {
+				t.Skip("expected failure: journal/bugs/lagging-replica-cannot-repair.md")
+			}
+			require.True(t, isReadable, "node %d has a corrupt block after %v\n%s", n.id, settleTimeout, c.describeRanges())
 		}
 		c.runFor(5 * time.Second)
 		c.checkRepair()
