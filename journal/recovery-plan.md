@@ -35,8 +35,8 @@ None of these was measured; they were decided by argument.
 
 The first version refused a range that the last plan had already recovered. That broke clients that send one request for each listed range, so such a request now returns that plan.
 
-It also added the saved extents to the surviving extent index. `TestRangeRecovery` then could not read a past state at seeds 2 and 7, probably because an upload that its leader had not
-recorded overlapped a recorded one. Both seeds pass since the index is replaced.
+It also added the saved extents to the surviving extent index. `TestRangeRecovery` then could not read a past state at seeds 2 and 7. That was attributed to an unrecorded upload, and the whole index
+was replaced. The cause was an unfenced uploader, and the replacement [lost other history](bugs/recovery-breaks-extent-index.md).
 
 ## What remains
 

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
 )
 
 // ErrIncompleteBackup means that databases may be missing, deleted or outdated.
@@ -30,7 +31,7 @@ type SavedDatabase struct {
 	Time      time.Time
 	Header    kv.Header
 	Snapshots []kv.Snapshot
-	// Extents is the database's extent index, in order. The last one ends at Version.
+	// Extents is the part of the database's extent index that the manifest has, in order. The last one ends at Version.
 	Extents []message.Extent
 
 	store *Store
@@ -40,6 +41,37 @@ type SavedDatabase struct {
 // ReadState returns the rows at d.Version.
 func (d *SavedDatabase) ReadState(ctx context.Context) kv.State {
 	return d.store.replayChain(ctx, d.chain, latestPosition)
+}
+
+// RestoreExtentIndex adds d.Extents to the database's index, and is idempotent. It first removes the surviving entries that overlap
+// them, since findChain requires adjacent entries. The others stay: of the history that a former release or a former store has
+// received, the manifest has only the chains of the snapshots and of the latest state.
+func (d *SavedDatabase) RestoreExtentIndex(ctx context.Context, client *kvclient.Client) error {
+	log := client.OpenChangeLog(d.Name)
+	for list, hasMore := (&message.ListExtents{DatabaseID: d.ID}), true; hasMore; hasMore = list.Resume != nil {
+		page, err := log.ListExtents(ctx, list)
+		if err != nil {
+			return err
+		} else if err := log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: d.ID, Removed: slices.DeleteFunc(page, d.isInUncoveredInterval)}); err != nil {
+			return err
+		}
+	}
+	for added := range slices.Chunk(d.Extents, maxUpdatedExtentCount) {
+		if err := log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: d.ID, Added: added}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isInUncoveredInterval reports whether extent lies in a nonempty interval of versions below d.Version that none of d.Extents covers.
+func (d *SavedDatabase) isInUncoveredInterval(extent message.Extent) bool {
+	nextIndex, _ := slices.BinarySearchFunc(d.Extents, extent.To, func(saved message.Extent, version kv.Version) int { return cmp.Compare(saved.From, version) })
+	var intervalStart kv.Version
+	if nextIndex > 0 {
+		intervalStart = d.Extents[nextIndex-1].To
+	}
+	return nextIndex < len(d.Extents) && intervalStart < d.Extents[nextIndex].From && intervalStart <= extent.From
 }
 
 // VisitSavedDatabases visits the last database of each name whose prefix under hashKey is in span, until visit fails. The deletions of other

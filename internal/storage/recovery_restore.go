@@ -25,7 +25,6 @@ const (
 	maxConcurrentRestoreCount = 32
 	// stateReadAttemptCount is how often a saved state must be unreadable in a store that answers before it is given up.
 	stateReadAttemptCount = 3
-	maxAddedExtentCount   = 1000
 	// maxCopiedNameLength leaves room for the suffix of makeCopyName in a database name.
 	maxCopiedNameLength = 40
 )
@@ -145,26 +144,7 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 		}
 	}
 	r.addReport(report)
-	return r.replaceExtentIndex(ctx, saved)
-}
-
-// replaceExtentIndex first removes the surviving entries, since one that overlaps a saved extent would break the chain.
-func (r *planRestorer) replaceExtentIndex(ctx context.Context, saved *backup.SavedDatabase) error {
-	log := r.client.OpenChangeLog(saved.Name)
-	for list, hasMore := (&message.ListExtents{DatabaseID: saved.ID}), true; hasMore; hasMore = list.Resume != nil {
-		extents, err := log.ListExtents(ctx, list)
-		if err != nil {
-			return err
-		} else if err := log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: saved.ID, Removed: extents}); err != nil {
-			return err
-		}
-	}
-	for extents := range slices.Chunk(saved.Extents, maxAddedExtentCount) {
-		if err := log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: saved.ID, Added: extents}); err != nil {
-			return err
-		}
-	}
-	return nil
+	return saved.RestoreExtentIndex(ctx, r.client)
 }
 
 // recreateDatabase replaces replacedIncarnation, which is zero for none. It has no effect and returns readError if the store
