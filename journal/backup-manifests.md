@@ -71,3 +71,9 @@ An idle database adds no request of its own. It costs one checkpoint record per 
 - The scan of all directories remains. It reads the stores of formats 2 and 3, finds history from before an upgrade, and salvages the keys of a gap.
 - Wall time still orders extents with a return to old disks, and deletions with the changes of another cluster. Removing that needs a history number that all nodes of a cluster agree on after a rollback.
 - A forced recovery is recorded by its version, not by the IDs of the databases that it has lost.
+
+## A deletion on a slow directory store
+
+A deletion now also writes a manifest segment, whose key is deep, and a directory store synced each ancestor in turn. With flushes of 0.3 s, the `GET` of
+unsynced_tombstone_confirms_deletion did not get its 404 in 2 of 8 runs, even after the 10 s timeout restarted at the tombstone. The ancestors are now synced concurrently. That case
+then passed 16 of 16 runs, in a median of 15 s against 26 s.

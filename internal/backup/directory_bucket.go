@@ -16,6 +16,7 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 )
 
@@ -252,19 +253,20 @@ func inheritOwner(createdPath string) {
 }
 
 func (b *directoryBucket) syncDirectories(ctx context.Context, directories []string) error {
+	// Concurrent syncs share the disk's flushes.
+	var group errgroup.Group
 	for _, directory := range directories {
-		err := b.runCall(ctx, func() error {
-			file, err := os.Open(directory)
-			if err != nil {
-				return err
-			}
-			return syncAndClose(file)
+		group.Go(func() error {
+			return b.runCall(ctx, func() error {
+				file, err := os.Open(directory)
+				if err != nil {
+					return err
+				}
+				return syncAndClose(file)
+			})
 		})
-		if err != nil {
-			return err
-		}
 	}
-	return nil
+	return group.Wait()
 }
 
 func syncAndClose(file *os.File) error { return errors.Join(file.Sync(), file.Close()) }
