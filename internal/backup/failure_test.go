@@ -120,6 +120,8 @@ func TestExpiredChangesLeaveAGap(t *testing.T) {
 	require.ErrorIs(t, err, kv.ErrHistoryGap)
 	_, err = f.reader.ReadTime(t.Context(), "app", database.id, lost.time)
 	require.ErrorIs(t, err, kv.ErrHistoryGap)
+	_, err = f.reader.ReadVersion(t.Context(), "app", database.id, last.version)
+	require.ErrorIs(t, err, kv.ErrHistoryGap)
 	database.requireStates(before, database.captureState(aboveAllChanges))
 	database.requireStates(database.commitRows(makeRows(8, 9, 1, "after")))
 	recovered, report := database.recoverWithSnapshots("second")

@@ -9,3 +9,5 @@
 **Fix.** Backlogs count from 64 KiB on. They are exempt only while the node's other small ones take at most 4 s, so a large neighbor alone holds none of them. Those up to 64 KiB still have no bound in total.
 
 **Tests.** test/bugs/backup/small_commits_of_many_databases_exceed_link.
+
+**Open.** 120 databases each committed 60 kB over a link of 250 kB/s, and the store lacked even the last commit 11 s later. test/bugs/backup/exempt_backlogs_exceed_link is an expected failure.

@@ -1,0 +1,44 @@
+"""Promise (CHANGELOG.md): `backup restore` names a missing object and exits with 1. docs/backup.md states this limit of the manifest.
+
+The cluster is lost directly after an acknowledged snapshot. The store has every extent, but lacks the manifest segment of the last upload.
+CONTROL=1 keeps that segment.
+"""
+import pathlib
+import tempfile
+
+from backup_helpers import run_restore
+from cluster import Cluster, IS_CONTROL, run_case, wait_until
+
+
+def list_segments(store):
+    return set(pathlib.Path(store).glob("clusters/*/manifests/*/*"))
+
+
+def check():
+    with tempfile.TemporaryDirectory() as store:
+        with Cluster("--storage-nodes", "1", "--query-nodes", "1", "--backup-url", store, "--ranges-per-node=-1") as cluster:
+            wait_until(lambda: cluster.call_admin("GET", "/v1/backup")[1].get("restorable_through"), 60, "restorable_through")
+            cluster.create_database("shop")
+            connection = cluster.connect("shop")
+            connection.execute("CREATE TABLE item AS SELECT 1 AS id")
+            # The registration of a log reveals the loss of its only segment.
+            assert cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201
+            earlier_segments = list_segments(store)
+            connection.execute("INSERT INTO item VALUES (2)")
+            assert cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})[0] == 201
+        lost_segments = list_segments(store) - earlier_segments
+        assert lost_segments, "the upload created no segment"
+        if not IS_CONTROL:
+            for path in lost_segments:
+                path.unlink()
+        with Cluster("--query-nodes", "1") as restored:
+            exit_status, report, error_text = run_restore(restored, store)
+            assert exit_status == 0 or not IS_CONTROL and report["manifest_gaps"], error_text
+            row_count = restored.connect("shop").execute("TABLE item").rowcount
+            snapshot_count = len(restored.call_admin("GET", "/v1/databases/shop/snapshots")[1]["snapshots"])
+            if exit_status == 0 and (row_count, snapshot_count) != (2, 2):
+                return f"`backup restore` exited with 0 without {len(lost_segments)} segments: {row_count=} and {snapshot_count=}, expected 2 and 2"
+    return None
+
+
+run_case(check)
