@@ -55,8 +55,8 @@ type Writer interface {
 // Locks are those that a statement controls.
 type Locks interface {
 	// WaitForAccess waits until no other transaction has an exclusive RecordLock in spans, and verifies the schema version.
-	// It keeps no lock, and takes one round trip if the database has no such lock.
-	WaitForAccess(ctx context.Context, spans []keys.Span) error
+	// It keeps no lock, and takes one round trip if the database has no such lock. hasFoundMigration is set if it had one, in any span.
+	WaitForAccess(ctx context.Context, spans []keys.Span) (hasFoundMigration bool, err error)
 	// LocksReads reports whether plain reads take locks now.
 	LocksReads() bool
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait

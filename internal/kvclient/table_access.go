@@ -8,11 +8,15 @@ import (
 )
 
 // WaitForAccess implements kv.Txn.
-func (t *txn) WaitForAccess(ctx context.Context, spans []keys.Span) error {
-	return t.retryRouting(ctx, func() error {
+func (t *txn) WaitForAccess(ctx context.Context, spans []keys.Span) (hasFoundMigration bool, err error) {
+	err = t.retryRouting(ctx, func() error {
 		err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{WaitsForMigration: true}, Snapshot: t.snapshot}, new(message.Response))
 		if !hasStatus(err, message.StatusReadersExcluded) {
 			return err
+		}
+		hasFoundMigration = true
+		if len(spans) == 0 {
+			return nil
 		}
 		locker := t.makeEmptyLocker()
 		locker.IsOptional = false
@@ -21,4 +25,5 @@ func (t *txn) WaitForAccess(ctx context.Context, spans []keys.Span) error {
 		}
 		return t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{}, Snapshot: t.snapshot, Locker: locker}, new(message.Response))
 	})
+	return hasFoundMigration, err
 }

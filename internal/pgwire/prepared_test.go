@@ -114,3 +114,55 @@ func TestDescribedPortalNeverReinterpretsBinaryArgument(t *testing.T) {
 	client.exchange(execute, "2 E:0A000 Z:I")
 	client.exchange(execute, "2 E:0A000 Z:I")
 }
+
+func TestTypeInferredDuringMigrationDoesNotRoundArgument(t *testing.T) {
+	const read, write = "SELECT id FROM payment WHERE amount = $1", "DELETE FROM payment WHERE amount = $1"
+	makeExecution := func(format int16, argument string) messages {
+		bind := &pgproto3.Bind{PreparedStatement: "s", ParameterFormatCodes: []int16{format}, Parameters: [][]byte{[]byte(argument)}}
+		return messages{bind, &pgproto3.Execute{}, &pgproto3.Sync{}}
+	}
+	describe := messages{&pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}}
+	executeText, executeBinary := makeExecution(0, "1234567.89"), makeExecution(1, "\x49\x96\xb4\x3f")
+	for name, test := range map[string]struct {
+		query          string
+		during         messages
+		expectedDuring string
+		after          messages
+		expectedAfter  string
+	}{
+		"described read":    {read, describe, "1 t T Z:I", executeText, "2 D:1 C:SELECT_1 Z:I"},
+		"binary argument":   {read, describe, "1 t T Z:I", executeBinary, "E:0A000 Z:I"},
+		"executed read":     {read, executeText, "1 2 C:SELECT_0 Z:I", executeText, "2 D:1 C:SELECT_1 Z:I"},
+		"write of no row":   {write, executeText, "1 2 C:DELETE_0 Z:I", executeText, "2 C:DELETE_1 Z:I"},
+		"subquery of write": {"UPDATE item SET n = coalesce((" + read + "), 0) RETURNING n", executeText, "1 2 D:0 C:UPDATE_1 Z:I", executeText, "2 D:1 C:UPDATE_1 Z:I"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, other := openItems(t)
+			other.Run("CREATE TABLE payment (id int, amount real)")
+			other.Run("BEGIN; ALTER TABLE payment ALTER amount TYPE numeric")
+			client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: test.query}}, test.during...), test.expectedDuring)
+			other.Run("INSERT INTO payment VALUES (1, 1234567.89); COMMIT")
+			client.exchange(makeQuery("SELECT id FROM payment"), "T D:1 C:SELECT_1 Z:I")
+			client.exchange(test.after, test.expectedAfter)
+		})
+	}
+}
+
+func TestReadDescribedBeforeMigrationKeepsItsType(t *testing.T) {
+	client, other := openItems(t)
+	other.Run("CREATE TABLE event (day date); INSERT INTO event VALUES ('2024-01-01')")
+	client.exchange(makeQuery("PREPARE s AS SELECT count(*) FROM event WHERE day = $1"), "C:PREPARE Z:I")
+	other.Run("ALTER TABLE event ALTER day TYPE timestamp")
+	client.exchange(makeQuery("EXECUTE s('2024-01-01 10:00')"), "T D:1 C:SELECT_1 Z:I")
+}
+
+func TestPipelineNeverReinterpretsBinaryArgument(t *testing.T) {
+	client, other := openItems(t)
+	execute := messages{
+		&pgproto3.Bind{PreparedStatement: "s", ParameterFormatCodes: []int16{1}, Parameters: [][]byte{{0, 0, 0, 0, 0, 0, 0, 7}}}, &pgproto3.Execute{}, &pgproto3.Sync{},
+	}
+	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "UPDATE item SET n = $1"}}, execute...), "1 2 C:UPDATE_1 Z:I")
+	other.Run("ALTER TABLE item ALTER n TYPE float8")
+	client.exchange(append(messages{&pgproto3.Parse{Query: "UPDATE item SET n = 7"}, &pgproto3.Bind{}, &pgproto3.Execute{}}, execute...), "1 2 C:UPDATE_1 E:0A000 Z:I")
+	client.exchange(makeQuery("SELECT n FROM item"), "T D:7 C:SELECT_1 Z:I")
+}

@@ -249,7 +249,7 @@ func (e *Executor) startParameterizedQuery(p *portal.Portal) error {
 func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command string) (err error) {
 	var compiled *exec.Statement
 	if p.Prepared != nil {
-		compiled, p.Signature, err = e.planPrepared(p, p.Prepared, p.Statement, node)
+		compiled, p.Signature, err = e.planPrepared(p, p.Prepared, p.Statement, node, p.Arguments)
 	} else {
 		compiled, err = e.planQuery(p, p.Statement, node, p.Signature)
 	}

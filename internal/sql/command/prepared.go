@@ -1,6 +1,8 @@
 package command
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -93,14 +95,16 @@ func (e *Executor) resolveParameterTypes(source *compiler.Statement, declared co
 }
 
 // planPrepared plans node, the query of prepared, with the statement's final parameter types. It also returns their signature.
-func (e *Executor) planPrepared(p *portal.Portal, prepared *portal.Prepared, source *compiler.Statement, node *pg.Node) (*exec.Statement, compiler.Signature, error) {
+func (e *Executor) planPrepared(p *portal.Portal, prepared *portal.Prepared, source *compiler.Statement, node *pg.Node,
+	arguments []compiler.Argument,
+) (*exec.Statement, compiler.Signature, error) {
 	prepared.ForgetExecution()
 	compiled, err := e.planQuery(p, source, node, prepared.Signature)
 	if err != nil {
 		return nil, prepared.Signature, err
 	}
-	signature := prepared.GetSignature(compiled.ParameterTypes)
-	if signature != prepared.Signature {
+	signature, err := prepared.GetSignature(compiled.ParameterTypes, arguments)
+	if err == nil && signature != prepared.Signature {
 		compiled, err = e.planQuery(p, source, node, signature)
 	}
 	return compiled, signature, convertReplanningError(err)
@@ -119,7 +123,7 @@ func (e *Executor) decodeUtilityArguments(p *portal.Portal) (arguments exec.Argu
 	if len(p.Arguments) == 0 || ddl.FindTableQuery(p.Statement.Node) == nil {
 		return arguments, nil
 	}
-	if arguments.Types, _, err = e.resolvePreparedTypes(p.Prepared, p.Statement); err == nil {
+	if arguments.Types, _, err = e.resolvePreparedTypes(p.Prepared, p.Statement, p.Arguments); err == nil {
 		arguments.Values, err = p.DecodeArguments(&e.environment.Settings, arguments.Types)
 	}
 	return arguments, err
@@ -174,32 +178,41 @@ func (e *Executor) DescribePrepared(name string) (parameterTypes []*types.Type, 
 	if err != nil {
 		return nil, result, err
 	}
-	return e.describePrepared(described, source)
+	return e.describePrepared(described, source, nil)
 }
 
 // resolvePreparedTypes is resolveParameterTypes that prefers the final types of prepared. It also returns their signature.
-func (e *Executor) resolvePreparedTypes(prepared *portal.Prepared, source *compiler.Statement) ([]*types.Type, compiler.Signature, error) {
+func (e *Executor) resolvePreparedTypes(prepared *portal.Prepared, source *compiler.Statement,
+	arguments []compiler.Argument,
+) ([]*types.Type, compiler.Signature, error) {
 	parameterTypes, err := e.resolveParameterTypes(source, prepared.Signature)
 	if err != nil {
 		return nil, "", err
 	}
-	signature := prepared.GetSignature(parameterTypes)
-	if signature != prepared.Signature {
+	signature, err := prepared.GetSignature(parameterTypes, arguments)
+	if err == nil && signature != prepared.Signature {
 		parameterTypes, err = e.resolveParameterTypes(source, signature)
 	}
 	return parameterTypes, signature, convertReplanningError(err)
 }
 
 // describePrepared makes its result final, because a schema change must not alter what the client has seen.
-func (e *Executor) describePrepared(described *portal.Prepared, source *compiler.Statement) (_ []*types.Type, result output.Result, _ error) {
+func (e *Executor) describePrepared(described *portal.Prepared, source *compiler.Statement,
+	arguments []compiler.Argument,
+) (_ []*types.Type, result output.Result, _ error) {
 	if !e.Runner.RetainsPortals() {
 		described.FixDescription()
 	}
-	parameterTypes, signature, err := e.resolvePreparedTypes(described, source)
+	parameterTypes, signature, err := e.resolvePreparedTypes(described, source, arguments)
 	if err != nil {
 		return nil, result, err
 	}
-	if result, err = e.describeStatement(source, signature); err != nil {
+	result, compiled, err := e.describeStatement(source, signature)
+	if err != nil {
+		return nil, result, err
+	}
+	areParametersVerified, err := e.waitForMigrations(compiled)
+	if err != nil {
 		return nil, result, err
 	}
 	if err := described.CheckColumns(result.Columns); err != nil {
@@ -208,7 +221,7 @@ func (e *Executor) describePrepared(described *portal.Prepared, source *compiler
 	if err := e.checkDescription(source); err != nil {
 		return nil, result, err
 	}
-	described.RecordDescription(parameterTypes, result.Columns)
+	described.RecordDescription(parameterTypes, result.Columns, areParametersVerified)
 	return parameterTypes, result, nil
 }
 
@@ -236,54 +249,56 @@ func (e *Executor) DescribePortal(name string) (result output.Result, err error)
 		// The result of FETCH or EXECUTE is fixed only for this portal, because the name may later denote another query.
 		described.Prepared = new(*described.Prepared)
 	}
-	_, result, err = e.describePrepared(described.Prepared, described.Statement)
+	_, result, err = e.describePrepared(described.Prepared, described.Statement, described.Arguments)
 	result.Formats = described.Formats
 	return result, err
 }
 
-// describeStatement returns the result that source would have, without executing it.
-func (e *Executor) describeStatement(source *compiler.Statement, declared compiler.Signature) (output.Result, error) {
+// describeStatement returns the result that source would have, without executing it, and the plan unless source is a utility statement.
+func (e *Executor) describeStatement(source *compiler.Statement, declared compiler.Signature) (output.Result, *exec.Statement, error) {
 	switch node := source.Node.GetNode().(type) {
 	case *pg.Node_VariableShowStmt:
-		return describeShow(node.VariableShowStmt.Name), nil
+		return describeShow(node.VariableShowStmt.Name), nil, nil
 	case *pg.Node_FetchStmt:
 		if cursor := e.Portals.GetPortal(node.FetchStmt.Portalname); cursor != nil && !node.FetchStmt.Ismove {
-			return cursor.Result, nil
+			return cursor.Result, nil, nil
 		}
 	case *pg.Node_ExecuteStmt:
 		executed, body, err := e.findPrepared(node.ExecuteStmt.Name)
 		if err != nil {
-			return output.Result{}, err
+			return output.Result{}, nil, err
 		}
 		source, declared = body, executed.Signature
 	}
 	if source.Command == "" {
-		return output.Result{}, nil
+		return output.Result{}, nil, nil
 	}
 	e.Runner.OpenRetryScope()
 	compiled, err := e.Compiler.GetPlan(source, source.Node, declared)
 	if err != nil {
-		return output.Result{}, err
+		return output.Result{}, nil, err
 	}
-	return output.Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}, e.waitForMigrations(compiled)
+	return output.Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}, compiled, nil
 }
 
 // waitForMigrations waits for the open transactions that alter the tables of a write, as PostgreSQL's Parse does. A read is
-// ordered before them.
-func (e *Executor) waitForMigrations(compiled *exec.Statement) error {
-	if !compiled.ModifiesData {
-		return nil
+// ordered before them. areParametersVerified is as for portal.Prepared.
+func (e *Executor) waitForMigrations(compiled *exec.Statement) (areParametersVerified bool, _ error) {
+	if compiled == nil || e.Runner.IsSnapshotOnly() {
+		return false, nil
 	}
 	var spans []keys.Span
 	for _, table := range compiled.Tables {
-		if isPermanent(table) {
+		if compiled.ModifiesData && isPermanent(table) {
 			spans = append(spans, keys.MakePrefixSpan(catalog.MakeRecordKey(table.OID)))
 		}
 	}
-	if len(spans) == 0 || e.Runner.IsSnapshotOnly() {
-		return nil
+	usesSharedCatalog := compiled.CallsUserFunctions || slices.ContainsFunc(compiled.Tables, isPermanent)
+	if len(spans) == 0 && (len(compiled.ParameterTypes) == 0 || !usesSharedCatalog) {
+		return true, nil
 	}
-	return e.environment.Txn.WaitForAccess(e.environment.StatementContext, spans)
+	hasFoundMigration, err := e.environment.Txn.WaitForAccess(e.environment.StatementContext, spans)
+	return !hasFoundMigration, err
 }
 
 // executePrepare runs the PREPARE statement.
@@ -349,7 +364,8 @@ func (e *Executor) startExecute(p *portal.Portal, node *pg.ExecuteStmt) error {
 	if source.Command == "" {
 		return sqlstate.Unsupportedf("EXECUTE of a utility statement")
 	}
-	compiled, _, err := e.planPrepared(p, p.Executed, source, source.Node)
+	// The client has not encoded the expressions in node.Params, so they count as text arguments.
+	compiled, _, err := e.planPrepared(p, p.Executed, source, source.Node, make([]compiler.Argument, p.Executed.ParameterCount))
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/compiler"
+	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -41,22 +42,24 @@ type Prepared struct {
 	columnsHash                         uint64
 	// isExecuted is set while parameterTypes and columnsHash are those of a finished execution.
 	isExecuted bool
+	// areParametersVerified is set if no migration was open when parameterTypes were inferred. Otherwise PostgreSQL, whose Parse
+	// waits for migrations, may have inferred other types.
+	areParametersVerified bool
 }
 
-// RecordDescription makes a description final, unless an earlier one is. It must have been verified against the latest catalog,
-// after any open migration of the statement's tables.
-func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column) {
-	p.RecordExecution(parameterTypes, columns)
+// RecordDescription makes a description final, unless an earlier one is. It must have been verified against the latest catalog.
+func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column, areParametersVerified bool) {
+	p.RecordExecution(parameterTypes, columns, areParametersVerified)
 	p.FixDescription()
 }
 
 // RecordExecution notes the description under which the statement has run.
-func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.Column) {
+func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.Column, areParametersVerified bool) {
 	if !p.areColumnsFinal {
 		p.columnsHash, p.areColumnsFinal = hashColumns(columns), p.IsNamed
 	}
 	if !p.areParametersFinal {
-		p.parameterTypes = parameterTypes
+		p.parameterTypes, p.areParametersVerified = parameterTypes, areParametersVerified
 	}
 	p.isExecuted = true
 }
@@ -73,15 +76,35 @@ func (p *Prepared) FixDescription() {
 
 // GetSignature returns the signature that gives the statement its final parameter types, if it has any. inferredTypes are those
 // that p.Signature gives under the current catalog.
-func (p *Prepared) GetSignature(inferredTypes []*types.Type) compiler.Signature {
-	if !p.areParametersFinal || slices.EqualFunc(p.parameterTypes, inferredTypes, (*types.Type).Is) {
-		return p.Signature
+//
+// An unverified type must not round an argument. So a text argument takes the inferred type, and a binary one, which the client has
+// already encoded, gives ErrStaleStatement unless it passes canRetainType. arguments is nil for the description of a statement.
+func (p *Prepared) GetSignature(inferredTypes []*types.Type, arguments []compiler.Argument) (compiler.Signature, error) {
+	if p.parameterTypes == nil || !p.areParametersFinal && arguments == nil || slices.EqualFunc(p.parameterTypes, inferredTypes, (*types.Type).Is) {
+		return p.Signature, nil
 	}
 	oids := make([]types.OID, len(p.parameterTypes))
 	for index, parameterType := range p.parameterTypes {
+		switch inferred := inferredTypes[index]; {
+		case p.areParametersFinal && p.areParametersVerified || arguments == nil:
+		case arguments[index].IsNull || arguments[index].Format == output.FormatText:
+			parameterType = inferred
+		case !canRetainType(parameterType, inferred):
+			return "", ErrStaleStatement
+		}
 		oids[index] = parameterType.OID
 	}
-	return compiler.MakeSignature(oids)
+	return compiler.MakeSignature(oids), nil
+}
+
+// canRetainType reports whether a client that encodes a value of type inferred as type described cannot round it.
+func canRetainType(described, inferred *types.Type) bool {
+	if described.Element != nil && inferred.Element != nil {
+		described, inferred = described.Element, inferred.Element
+	}
+	isInteger := func(t *types.Type) bool { return t.Is(types.Int2) || t.Is(types.Int4) || t.Is(types.Int8) }
+	isString := func(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) }
+	return described.Is(inferred) || isInteger(described) && isInteger(inferred) || isString(described) && isString(inferred)
 }
 
 // CheckColumns fails if a schema change has altered the result that the client expects.
