@@ -68,3 +68,23 @@ A threshold on the error rate was not built: one unavailable busy range would fa
 
 A creation read the default budget from the system range. A node now also reads it every 30 s, and uses the last value after a read has failed for 2 s. Returning the cached value first would have broken the
 promise that a change applies within 1 s. A node that has never read the value still refuses, since a guess would be stored for good.
+
+## On a quiet machine
+
+808e25a9 and 26083149 alternated three times on an otherwise idle machine with 32 AMD EPYC cores. One query node with TLS had one core, one storage node four, and one generator the last 24.
+The command was `baltradb workload overload --timeout 2s --quiet 3s --event 5s`, with 5,000 pooled statements/s. The storm was 1,500 connections/s with `--storm-source 127.0.0.2`.
+
+| | 808e25a9 | 26083149 |
+| --- | --- | --- |
+| Storm: failed pooled statements, of about 25,000 | 24,760; 24,570; 24,472 | 0; 0; 20 |
+| Storm: their p99 in ms, which is 3.1 to 4.7 when quiet | about 4,000 | 217; 124; 1,638 |
+| Storm: failed first queries, of about 250 | 252; 251; 251 | 0; 0; 0 |
+| Storm: their p99 in ms | about 4,000 | 414; 274; 1,753 |
+| Spike of 30,000/s: completions per second | 157; 118; 209 | 12,240; 10,990; 11,850 |
+| From 2 s after the spike: failed pooled statements, of about 15,000 | 14,562; 14,549; 14,577 | 0; 919; 0 |
+| From 2 s after the spike: their p99 in ms | about 3,800 | 1,409; 2,916; 1,745 |
+| `scripts/compare.sh app-mix`, 64 clients, 6 s: CPU µs per operation | 185; 164; 191 | 183; 175; 162 |
+| The same for `tpcb`: transactions per second | 3,841; 4,408; 5,104 | 4,236; 4,244; 4,205 |
+
+The collapse is gone, and the latency targets are missed by far. The storm's p99 is much worse than the 16 to 28 ms of [the earlier runs](connection-admission.md), which had 4,000 pooled statements/s and a
+separate generator for the storm. Which of the two differences matters was not isolated. This run did not measure the node's capacity.

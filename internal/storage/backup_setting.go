@@ -42,6 +42,28 @@ func (n *node) startStoreCoordinator(ctx context.Context) {
 	}
 }
 
+// errFirstBackupStore makes Run open the node again, because it starts its change log and its uploader only then.
+var errFirstBackupStore = errors.New("the cluster has received its first backup store")
+
+// watchForFirstStore returns a channel that is closed if this node makes no backup although the cluster has a store.
+func (n *node) watchForFirstStore(ctx context.Context) <-chan struct{} {
+	if n.uploader != nil || n.config.Backup.IsDisabled {
+		return nil
+	}
+	received := make(chan struct{})
+	n.background.Go(func() {
+		for settings, changed := n.settings.WatchSettings(); backup.SettingKey.Get(settings).URL == ""; settings, changed = n.settings.WatchSettings() {
+			select {
+			case <-changed:
+			case <-ctx.Done():
+				return
+			}
+		}
+		close(received)
+	})
+	return received
+}
+
 func (n *node) checkBackupStore(ctx context.Context, proposed clusterconfig.Settings) error {
 	// A node whose store is silent must answer before its caller gives up.
 	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout/2)
@@ -52,7 +74,7 @@ func (n *node) checkBackupStore(ctx context.Context, proposed clusterconfig.Sett
 	case n.uploader != nil:
 		return errors.Join(coordinator.CheckFlags(), coordinator.GetLastError(), n.uploader.GetRoundError())
 	case coordinator.GetSetting().Epoch != 0:
-		return errors.New("it has started without a backup store; restart it")
+		return errors.New("it has started without a backup store")
 	default:
 		return nil
 	}

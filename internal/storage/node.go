@@ -58,6 +58,10 @@ func Run(ctx context.Context, config Config) error {
 			return fmt.Errorf("%w; put the damaged or missing files back, or move %s away so that the node joins under a new ID",
 				err, filepath.Join(config.DataDirectory, storeDirectoryName))
 		}
+		if errors.Is(err, errFirstBackupStore) {
+			config.Logger.Info("reopening the data directory to start the backup")
+			continue
+		}
 		if errors.Is(err, engine.ErrTableReplaced) {
 			config.Logger.Warn("reopening the data directory; peers then replace the quarantined replicas", "error", err)
 			continue
@@ -146,6 +150,9 @@ func (n *node) run(ctx context.Context) (err error) {
 	case <-ctx.Done():
 		n.transferLeaderships()
 		return nil
+	case <-n.watchForFirstStore(workContext):
+		n.transferLeaderships()
+		return errFirstBackupStore
 	case <-n.endpoint.GetSupportContext().Done():
 		return context.Cause(n.endpoint.GetSupportContext())
 	case err := <-n.failures:
