@@ -1,7 +1,7 @@
 VERSION ?= $(shell git describe --always --dirty 2>/dev/null || echo unknown)
 ARCHIVE = baltradb-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 
-.PHONY: build build-releases dev test test-invariants test-simulation test-race test-fleet test-clients test-bugs lint dist clean
+.PHONY: build build-releases dev test test-invariants test-simulation test-race test-fleet test-clients test-bugs test-upgrade lint dist clean
 
 # Writes bin/baltradb.
 build:
@@ -50,6 +50,12 @@ test-bugs: build build-releases
 RELEASES = 540daa6 b8828e1 808e25a9
 build-releases:
 	for release in $(RELEASES); do if git cat-file -e $$release; then $(MAKE) bin/baltradb-$$release || exit; fi; done
+
+# Upgrades a cluster of PREVIOUS_COMMIT, the last at the previous cluster version, under load. It is skipped in a checkout without that commit.
+PREVIOUS_COMMIT = 1d06a9a9
+test-upgrade:
+	if git cat-file -e $(PREVIOUS_COMMIT); then $(MAKE) bin/baltradb-$(PREVIOUS_COMMIT) && \
+		go test -timeout 30m ./test/verify -run RollingUpgrade -previous-binary $(CURDIR)/bin/baltradb-$(PREVIOUS_COMMIT); fi
 
 bin/baltradb-%:
 	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && go -C $$source build -trimpath -o $(CURDIR)/$@ ./cmd/baltradb && rm -r $$source

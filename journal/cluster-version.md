@@ -36,3 +36,11 @@ storage node was briefly listed as down then reported success without doing anyt
 ## Not rolling: the step from 808e25a9
 
 It could roll only if the replaced backup and recovery mechanisms stayed beside the new ones until a finalization. One last full stop lets them be deleted.
+
+## The first gated change, and its test
+
+Version 5 stores a database's header as a tagged record. The positional one was encoded again at each schema change, so an older leader would have dropped any later field,
+such as a new limit of the budget. The header now carries its unknown fields through messages and rewrites. The prefix of the new encoding is zero in two bytes, which no encoder of the old one produces.
+
+`make test-upgrade` builds the last commit of version 4, and changes the storage nodes' binaries forth, back and forth again under `workload verify` with `--no-faults`, before it finalizes.
+With the gate removed, it failed at the first upgraded leader: the older followers could not apply its entry and exited. Query nodes change their binary between rounds, because a stopping one still closes its sessions.

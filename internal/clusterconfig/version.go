@@ -12,8 +12,10 @@ type Version uint32
 const (
 	// BaseVersion is that of a cluster without VersionsKey. Nodes below it cannot run beside this binary.
 	BaseVersion Version = 4
+	// TaggedHeaderVersion stores database headers as tagged records.
+	TaggedHeaderVersion Version = 5
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
-	LatestVersion = BaseVersion
+	LatestVersion = TaggedHeaderVersion
 )
 
 // Release names the binary. The Makefile sets it.

@@ -280,7 +280,7 @@ func (n *node) openServer(identity control.Identity) (err error) {
 	config := concurrency.Config{
 		Engine: n.engine.DB, Clock: n.config.Clock, Scheduler: admission.NewProcessScheduler(),
 		RowCacheSize: int(memory.rowCacheSize), ScanCacheSize: int(memory.scanCacheSize), RequestMemorySize: memory.requestMemorySize,
-		Client: n.client, Backup: n.prepareBackup(identity), Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
+		Settings: n.settings.Cache, Client: n.client, Backup: n.prepareBackup(identity), Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
 		IsNodeLive: func(nodeID kv.NodeID) bool {
 			member, _ := n.gossip.GetView().FindMember(nodeID)
 			return member.IsLive

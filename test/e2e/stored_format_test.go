@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/sqlstate"
-	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/test/harness"
 )
 
@@ -47,13 +47,13 @@ func getArchivePath(formatVersion int) string {
 	return filepath.Join(archiveDirectory, fmt.Sprintf("format-%d.zip", formatVersion))
 }
 
-// TestStoredDataDirectories opens one data directory of every storage format. After raising engine.FormatVersion, add
+// TestStoredDataDirectories opens one data directory of every storage format. After raising clusterconfig.LatestVersion, add
 // its archive with -write-archive. The archive of a released format never changes.
 func TestStoredDataDirectories(t *testing.T) {
 	if *writesArchive {
-		writeArchive(t, getArchivePath(engine.FormatVersion))
+		writeArchive(t, getArchivePath(int(clusterconfig.LatestVersion)))
 	}
-	for version := 1; version <= engine.FormatVersion; version++ {
+	for version := 1; version <= int(clusterconfig.LatestVersion); version++ {
 		t.Run(fmt.Sprint("format=", version), func(t *testing.T) { testArchive(t, getArchivePath(version)) })
 	}
 }

@@ -36,14 +36,21 @@ type recorder struct {
 	run *verify.Run
 }
 
-func newRecorder(t *testing.T, cluster *harness.Cluster, sqlAddresses []string) recorder {
+// expectNoFaults makes every error that only a fault explains a violation.
+func expectNoFaults(options *verify.Options) { options.NoFaults = true }
+
+func newRecorder(t *testing.T, cluster *harness.Cluster, sqlAddresses []string, changes ...func(*verify.Options)) recorder {
 	target, err := client.NewCluster(cluster.Admin, sqlAddresses, nil)
 	require.NoError(t, err)
 	target.SetHTTPURLs(cluster.GetManifest().AdminURLs, nil)
-	run, err := verify.Prepare(t.Context(), target, verify.Options{
+	options := verify.Options{
 		Seed: 1, Duration: time.Hour, Timeout: harness.Timeout, Prefix: "verify", Load: 1, LoadRows: 2000,
 		PackedDatabases: 1, SplitDatabases: 1, IdleDatabases: 20, MoveInterval: 500 * time.Millisecond,
-	}, io.Discard)
+	}
+	for _, change := range changes {
+		change(&options)
+	}
+	run, err := verify.Prepare(t.Context(), target, options, io.Discard)
 	require.NoError(t, err)
 	return recorder{t, run}
 }

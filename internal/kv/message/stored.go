@@ -103,46 +103,6 @@ func ReadSequenceState(decoder *codec.Decoder) kv.SequenceState {
 	return kv.SequenceState{LastValue: decoder.ReadInt(), IsCalled: decoder.ReadBool()}
 }
 
-// AppendHeader appends the encoding of header.
-func AppendHeader(buffer []byte, header kv.Header) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(buffer, header.Incarnation), header.SchemaVersion)
-	buffer = codec.AppendInt(codec.AppendBytes(buffer, header.Verifier), header.Budget.RUPerSecond)
-	buffer = codec.AppendInt(codec.AppendInt(buffer, header.Budget.BurstRU), header.Budget.MaxStorageSize)
-	buffer = codec.AppendBytes(codec.AppendBytes(buffer, header.OperatorVerifier), header.ReadOnlyVerifier)
-	buffer = codec.AppendBool(codec.AppendBool(codec.AppendUint(buffer, header.CreationVersion), header.IsSuspended), header.IsDeleteProtected)
-	if header.FirstIncarnation != 0 || header.RecoveryVersion != 0 {
-		buffer = codec.AppendUint(buffer, header.FirstIncarnation)
-	}
-	if header.RecoveryVersion != 0 {
-		buffer = codec.AppendUint(buffer, header.RecoveryVersion)
-	}
-	return buffer
-}
-
-// ReadHeader reads a value of AppendHeader.
-func ReadHeader(decoder *codec.Decoder) kv.Header {
-	header := kv.Header{
-		Incarnation: kv.Version(decoder.ReadUint()), SchemaVersion: kv.Version(decoder.ReadUint()),
-		Verifier: decoder.ReadBytes(),
-		Budget:   admission.Budget{RUPerSecond: decoder.ReadInt(), BurstRU: decoder.ReadInt(), MaxStorageSize: decoder.ReadInt()},
-	}
-	// Storage format 1 ends here.
-	if decoder.HasMore() {
-		header.OperatorVerifier = decoder.ReadBytes()
-	}
-	if decoder.HasMore() {
-		header.ReadOnlyVerifier, header.CreationVersion = decoder.ReadBytes(), kv.Version(decoder.ReadUint())
-		header.IsSuspended, header.IsDeleteProtected = decoder.ReadBool(), decoder.ReadBool()
-	}
-	if decoder.HasMore() {
-		header.FirstIncarnation = kv.Version(decoder.ReadUint())
-	}
-	if decoder.HasMore() {
-		header.RecoveryVersion = kv.Version(decoder.ReadUint())
-	}
-	return header
-}
-
 // AppendUsage appends the encoding of usage.
 func AppendUsage(buffer []byte, usage kv.Usage) []byte {
 	buffer = codec.AppendInt(codec.AppendInt(buffer, int64(usage.Cost)), usage.StorageBytes)

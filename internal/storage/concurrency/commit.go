@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -212,7 +213,11 @@ func (a *attempt) writeHeader(pending *proposal, header *kv.Header) {
 	if header != nil {
 		header.Verifier = slices.Clone(header.Verifier)
 		header.OperatorVerifier, header.ReadOnlyVerifier = slices.Clone(header.OperatorVerifier), slices.Clone(header.ReadOnlyVerifier)
-		value = message.AppendHeader(nil, *header)
+		if a.server.config.Settings.IsActive(clusterconfig.TaggedHeaderVersion) {
+			value = message.AppendTaggedHeader(nil, *header)
+		} else {
+			value = message.AppendHeader(nil, *header)
+		}
 	}
 	a.writer.Set(keys.HeaderSpace, a.tenant.prefix, nil, value)
 	pending.changesHeader, pending.header = true, header

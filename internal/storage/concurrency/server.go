@@ -20,6 +20,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -42,6 +43,8 @@ type Config struct {
 	Clock     clock.Clock
 	Scheduler *admission.Scheduler
 	Client    TaskRunner
+	// Settings defaults to those of a new cluster.
+	Settings *clusterconfig.Cache
 	// Backup, if set, makes the node keep a change log.
 	Backup BackupListener
 	// IsCongested, if set, reports whether an engine that this node replicates to is close to a write stall.
@@ -102,6 +105,7 @@ type Server struct {
 
 // NewServer returns a server that leads no range yet.
 func NewServer(config Config) (*Server, error) {
+	config.Settings = cmp.Or(config.Settings, clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion)))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.HistoryRetention = cmp.Or(config.HistoryRetention, DefaultHistoryRetention)
 	config.RequestMemorySize = cmp.Or(config.RequestMemorySize, 256<<20)
