@@ -37,3 +37,6 @@ go test -c -o package.test ./internal/kvclient && cd internal/kvclient
 The last one looked like a lost wake-up in the server. A goroutine dump showed the server idle, with its response sent.
 
 `testing/synctest` was not tried for the lock tests: Pebble's pools and the process's clock are shared between tests.
+
+`TestStagedCommitIsVisibleBeforeItsResolution` counted the stored intents directly after a scan. On busy cores, some remained in 32 of 1,545 runs at 808e25a9 and in 28 of 1,566 at a661aba2.
+It now waits for that count to reach zero. Its bound on the rows that a point read resolves failed in 2 of those 1,566 runs, and in none at 808e25a9; that is unexplained.

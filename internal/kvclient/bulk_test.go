@@ -85,7 +85,10 @@ func TestStagedCommitIsVisibleBeforeItsResolution(t *testing.T) {
 	cluster.SplitDatabase("test", makeKey(10_001), makeKey(10_002), makeKey(10_004), makeKey(15_000))
 	require.Equal(t, bulkRowCount/2, countRows(t, beginTxn(direct, false), kv.LockNone))
 	require.Zero(t, countRows(t, oldReader, kv.LockNone))
-	require.Zero(t, countStoredKeys(t, cluster, keys.IntentSpace)+countStoredKeys(t, cluster, keys.ChunkSpace))
+	// A resolution can still be running when the scan returns. The gate stays closed and no timer expires, so none starts later.
+	require.Eventually(t, func() bool {
+		return countStoredKeys(t, cluster, keys.IntentSpace)+countStoredKeys(t, cluster, keys.ChunkSpace) == 0
+	}, 10*time.Second, time.Millisecond)
 }
 
 func TestLimitedScanResolvesOnlyTheChunksThatItReaches(t *testing.T) {

@@ -22,3 +22,6 @@ A statement that ran before the migration with unverified types reads a text arg
 A flag in each storage response that reports an open migration would verify every execution without a round trip.
 
 A read that is described during a migration from `integer` to `bigint` reports `integer`, so asyncpg refuses larger values until it prepares the statement again.
+
+A reviewer (a model) found two more forms by reading the fix. An execution with NULL replaces a type that is not final yet, so the next binary argument of that pipeline is read as the new type
+(the expected failure test/bugs/clients/binary_argument_after_null_changes_type, which 808e25a9 passes). A description during an unrelated table's migration also stays unverified; that form was not run.
