@@ -19,4 +19,7 @@ In one run of 85 s per version with five storage nodes, about 2,500 operations a
 
 **Limit.** A node that loses and regains a range between two of its rounds, which are 4 s apart, writes no checkpoint for that.
 
-**Test.** test/bugs/backup/last_segment_of_crashed_node_is_lost.
+**Open.** After the fix, the case passed one full run of the reproductions and failed the next, in which it had removed three segments. The cause was not diagnosed. It may be the limit above,
+or the case may also have removed the next leader's checkpoint.
+
+**Test.** test/bugs/backup/last_segment_of_crashed_node_is_lost is an intermittent expected failure.
