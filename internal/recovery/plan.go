@@ -52,8 +52,12 @@ type Step struct {
 type Source struct {
 	RangeID kv.RangeID
 	// Version bounds the commits that the copy has of the databases whose home it is.
-	Version kv.Version
+	Version      kv.Version
+	IsCheckpoint bool `json:",omitempty"`
 }
+
+// IsReplica reports whether the step keeps the keys of its node's replica.
+func (s Source) IsReplica() bool { return s.RangeID != 0 && !s.IsCheckpoint }
 
 // ListSteps returns those of one node.
 func (p *Plan) ListSteps(nodeID kv.NodeID) []Step {
@@ -95,14 +99,13 @@ func (p *Plan) GetSurvivingVersion(databasePrefix []byte) kv.Version {
 func (p *Plan) ListFencedSpans() []keys.Span {
 	var spans []keys.Span
 	for _, step := range slices.Concat(p.InheritedSteps, p.Steps) {
-		spans = append(spans, step.getDatabaseSpan())
+		spans = append(spans, widenToDatabases(step.Span))
 	}
 	return keys.DatabasesSpan.Subtract(keys.DatabasesSpan.Subtract(spans))
 }
 
-// getDatabaseSpan returns all keys of the databases that overlap s.Span.
-func (s Step) getDatabaseSpan() keys.Span {
-	span := s.Span
+// widenToDatabases returns all keys of the databases that overlap span.
+func widenToDatabases(span keys.Span) keys.Span {
 	if keys.IsInsideDatabase(span.Start) {
 		span.Start = keys.GetDatabasePrefix(span.Start)
 	}

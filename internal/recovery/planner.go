@@ -20,8 +20,20 @@ type Copy struct {
 	Version                   kv.Version
 	LastLogTerm, LastLogIndex uint64
 	IsLeader                  bool `json:",omitempty"`
-	// IsSuspended means that the replica has valid keys but no vote, and IsQuarantined the reverse.
-	IsSuspended, IsQuarantined bool `json:",omitzero"`
+	// IsSuspended means that the replica has valid keys but no vote.
+	IsSuspended bool `json:",omitzero"`
+	// CorruptSpans cover the unreadable or arbitrary keys. The copy is a source only for the databases outside them.
+	CorruptSpans []keys.Span `json:",omitempty"`
+}
+
+// ListCorruptDatabases returns the copy's keys of each database that overlaps CorruptSpans.
+func (c Copy) ListCorruptDatabases() (spans []keys.Span) {
+	for _, corrupt := range c.CorruptSpans {
+		if corrupt.Overlaps(c.Descriptor.Span) {
+			spans = append(spans, widenToDatabases(corrupt).Intersect(c.Descriptor.Span))
+		}
+	}
+	return spans
 }
 
 // NodeSurvey is the state of a running storage node.
@@ -68,7 +80,7 @@ type locatedCopy struct {
 	nodeID kv.NodeID
 }
 
-// segment is a span inside which no known descriptor starts or ends.
+// segment is a span inside which no known descriptor or corrupt database starts or ends.
 type segment struct {
 	span   keys.Span
 	copies []locatedCopy
@@ -151,6 +163,11 @@ func (p *planner) buildSegments(descriptors []*kv.RangeDescriptor, copies []loca
 	for _, descriptor := range descriptors {
 		bounds = append(bounds, descriptor.Span.Start, descriptor.Span.End)
 	}
+	for _, held := range copies {
+		for _, corrupt := range held.ListCorruptDatabases() {
+			bounds = append(bounds, corrupt.Start, corrupt.End)
+		}
+	}
 	slices.SortFunc(bounds, bytes.Compare)
 	bounds = slices.CompactFunc(bounds, bytes.Equal)
 	for index, end := range bounds[1:] {
@@ -202,7 +219,7 @@ func (p *planner) canServe(descriptor *kv.RangeDescriptor) bool {
 			emptyVoterCount++
 		} else if isRunning && !copies[index].IsSuspended {
 			replicaCount++
-			hasLeader, hasKeys = hasLeader || copies[index].IsLeader, hasKeys || !copies[index].IsQuarantined
+			hasLeader, hasKeys = hasLeader || copies[index].IsLeader, hasKeys || len(copies[index].ListCorruptDatabases()) == 0
 		}
 	}
 	// A running voter without a replica either awaits its leader's snapshot, or was removed by a change that no survivor has.
@@ -221,8 +238,8 @@ func (p *planner) planSegment(index int) error {
 	if p.isCurrent(part.newest) && bytes.Equal(part.newest.Span.Start, part.span.Start) {
 		step.RangeID = part.newest.RangeID
 	}
-	if source, exists := chooseSource(part.copies); exists {
-		step.NodeID, step.Source = source.nodeID, Source{RangeID: source.Descriptor.RangeID, Version: source.Version}
+	if source, exists := chooseSource(part); exists {
+		step.NodeID, step.Source = source.nodeID, Source{RangeID: source.Descriptor.RangeID, Version: source.Version, IsCheckpoint: source.IsCheckpoint}
 	} else if keys.DatabasesSpan.Overlaps(part.span) && !p.Nodes[p.plan.CoordinatorID].HasBackupStore && !p.SkipsRestore {
 		return fmt.Errorf("no replica of key %x answers, and the cluster has no backup store; --skip-restore gives up its databases", part.span.Start)
 	} else if step.NodeID = p.chooseEmptyRangeNode(part); step.NodeID == 0 {
@@ -251,8 +268,10 @@ func (p *planner) isServingVoter(held locatedCopy) bool {
 	return isMember && !member.IsLearner && current.RangeID == held.Descriptor.RangeID && !held.IsSuspended && !held.IsCheckpoint && p.canServe(current)
 }
 
-func chooseSource(copies []locatedCopy) (source locatedCopy, exists bool) {
-	copies = slices.DeleteFunc(slices.Clone(copies), func(held locatedCopy) bool { return held.IsQuarantined })
+func chooseSource(part segment) (source locatedCopy, exists bool) {
+	copies := slices.DeleteFunc(slices.Clone(part.copies), func(held locatedCopy) bool {
+		return slices.ContainsFunc(held.ListCorruptDatabases(), part.span.Overlaps)
+	})
 	if len(copies) == 0 {
 		return source, false
 	}
@@ -268,7 +287,7 @@ func compareProgress(a, b locatedCopy) int {
 	)
 }
 
-// chooseEmptyRangeNode prefers a node without a quarantined replica of part, and then the one with the fewest steps. It may return zero.
+// chooseEmptyRangeNode prefers a node without a corrupt replica of part, and then the one with the fewest steps. It may return zero.
 func (p *planner) chooseEmptyRangeNode(part segment) (chosenID kv.NodeID) {
 	getRank := func(nodeID kv.NodeID) int {
 		if slices.ContainsFunc(part.copies, func(held locatedCopy) bool { return held.nodeID == nodeID }) {

@@ -182,7 +182,7 @@ func TestSourceIsTheLongestLogOfTheNewestGroup(t *testing.T) {
 		"left side of a split":        {makeCopy(2, 4, 9, 900), makeCopy(1, 5, 3, 12)},
 		"earlier recovery":            {makeCopy(1, 5, 9, 900), makeCopy(1, 5+GenerationGap, 3, 71)},
 	} {
-		source, _ := chooseSource(copies)
+		source, _ := chooseSource(segment{copies: copies})
 		require.Equal(t, copies[1], source, name)
 	}
 }

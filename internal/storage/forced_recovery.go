@@ -56,10 +56,7 @@ func (n *node) handleSurvey(ctx context.Context, _ control.None) (recovery.NodeS
 	if err != nil {
 		return survey, err
 	}
-	for _, held := range copies {
-		held.IsQuarantined = held.IsQuarantined || n.store.IsDamaged(held.Descriptor.Span)
-		survey.Copies = append(survey.Copies, held)
-	}
+	survey.Copies = copies
 	return survey, listError
 }
 

@@ -5,12 +5,12 @@
 **How it showed.** The last replica of a range had one flipped bit in one database. The recovery restored every database of the range from the backup,
 and so deleted the last commit of another one, whose rows were intact.
 
-**Cause.** The planner uses no quarantined or damaged replica as a source. It does not know which of its databases are intact.
+**Cause.** The planner used no quarantined or damaged replica as a source, because it did not know which of its databases were intact.
 
-**Partial fix.** The node keeps a Pebble checkpoint in `store/corrupt-*` before a recovery replaces such a replica. No plan reads or deletes it.
+**Fix.** A replica's survey lists its corrupt spans, which a quarantine stores. The planner widens them to whole databases, and divides the range at their bounds.
+The intact parts continue from the replica. Each corrupt part continues from another copy, or empty and is then restored. A step now takes its keys only from the source that the plan names.
 
-## Open
+The corrupt database has no consistent state after its backup. The node keeps its readable keys in `store/corrupt-*`, which no plan reads or deletes.
+A block that spans several key spaces, and a quarantine that has passed through a split or a merge, count for the whole replica.
 
-No command reads that checkpoint, so the commits stay out of the cluster. Making a damaged replica a source was not tried: its corrupt database would then not be restored.
-
-**Tests.** `TestForcedRecoveryKeepsACheckpointOfAQuarantinedReplica`, and the expected failure test/bugs/replication/corrupt_survivor_loses_unsaved_commits.
+**Tests.** `TestForcedRecoveryKeepsTheIntactKeysOfACorruptReplica`, `TestForcedRecoveryKeepsACheckpointOfAQuarantinedReplica` and test/bugs/replication/corrupt_survivor_loses_unsaved_commits.

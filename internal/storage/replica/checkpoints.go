@@ -21,6 +21,8 @@ type Checkpoint struct {
 	recovery.Copy
 	Name             string
 	ApplicationState []byte
+	// IsQuarantined means that the checkpoint is corrupt, so no recovery reads it.
+	IsQuarantined bool `json:",omitzero"`
 }
 
 var checkpointPrefix = []byte{'a', checkpointKind}
@@ -44,17 +46,14 @@ func (s *Store) planCheckpoint(r *replica, startKey []byte) *Checkpoint {
 	}
 }
 
-// saveCorruptReplica precedes the replacement of r by a forced recovery. No plan uses a corrupt replica as its source, but it may have the only
+// saveCorruptReplica precedes the replacement of r by a forced recovery. The plan deletes its corrupt databases, which may have the only
 // copy of some commits. ListCheckpoints omits its checkpoint, so only an operator reads or deletes that.
 func (s *Store) saveCorruptReplica(r *replica) error {
-	if !s.isRecoveryQuarantined(r) && !s.IsDamaged(r.descriptor.Span) {
-		return nil
-	}
 	s.awaitBulkWrite()
 	s.commitBatch()
 	name := fmt.Sprintf("corrupt-%d-%d-%d", r.rangeID, r.id, r.appliedIndex)
 	s.config.Logger.Warn("keeping the keys of a corrupt replica that a recovery replaces", "range_id", r.rangeID, "directory", name)
-	return s.createCheckpoint(&Checkpoint{Copy: recovery.Copy{Descriptor: r.descriptor, IsCheckpoint: true, IsQuarantined: true}, Name: name})
+	return s.createCheckpoint(&Checkpoint{Copy: recovery.Copy{Descriptor: r.descriptor, IsCheckpoint: true}, Name: name, IsQuarantined: true})
 }
 
 // createCheckpoint does nothing if checkpoint is nil.

@@ -184,7 +184,7 @@ func (s *Store) addRepair(damage *engine.Damage, affected []*replica) error {
 			s.abandonLeadership(r)
 			err = errors.Join(err, s.addSpanCopy(r, source))
 		} else {
-			err = errors.Join(err, s.quarantineReplica(r))
+			err = errors.Join(err, s.quarantineDamage(r))
 		}
 	}
 	return err

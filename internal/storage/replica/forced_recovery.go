@@ -54,12 +54,13 @@ func (s *Store) VisitCopies(visit func(held recovery.Copy, state []byte), done f
 		}
 		for _, r := range s.directory.byStartKey.Values() {
 			state, scanError := s.scanUnappliedWrites(r, func(_, _ []byte) bool { return true })
+			corruptSpans, listError := s.listCorruptSpans(r)
 			position := r.getLogPosition()
 			visit(recovery.Copy{
 				Descriptor: r.descriptor, LastLogTerm: position.term, LastLogIndex: position.index,
-				IsLeader: r.isLeader(), IsSuspended: s.isSuspended(r), IsQuarantined: s.isRecoveryQuarantined(r),
+				IsLeader: r.isLeader(), IsSuspended: s.isSuspended(r), CorruptSpans: corruptSpans,
 			}, state)
-			err = errors.Join(err, scanError)
+			err = errors.Join(err, scanError, listError)
 		}
 		return err
 	})
@@ -89,10 +90,11 @@ func (s *Store) VisitRecoverablePairs(span keys.Span, space keys.Space, visit fu
 			return scanSpan(reader, space.MakeSpan(span), visitStored)
 		})
 		for _, r := range s.directory.listOverlapping(span) {
-			if s.isRecoveryQuarantined(r) {
-				continue
+			corruptSpans, listError := s.listCorruptSpans(r)
+			err = errors.Join(err, listError)
+			for _, intact := range span.Intersect(r.descriptor.Span).Subtract(corruptSpans) {
+				err = errors.Join(err, scanSpan(s.config.Engine.DB, space.MakeSpan(intact), visitStored))
 			}
-			err = errors.Join(err, scanSpan(s.config.Engine.DB, space.MakeSpan(span.Intersect(r.descriptor.Span)), visitStored))
 			for writer := r; writer != nil; writer = s.findAbsorber(writer) {
 				_, scanError := s.scanUnappliedWrites(writer, visitStored)
 				err = errors.Join(err, scanError)
@@ -135,8 +137,8 @@ func (s *Store) scanUnappliedWrites(r *replica, visit func(storedKey, value []by
 // IsServing reports whether the node has verified its disk, and so votes and answers.
 func (s *Store) IsServing() bool { return s.isServing.Load() }
 
-// RecoverSpans makes this node the only member for the keys of its steps, without a quorum. The keys come from the local replica, or
-// else from a checkpoint, or else are empty. It is idempotent.
+// RecoverSpans makes this node the only member for the keys of its steps, without a quorum. The keys come from each step's
+// source, and a replica's other keys are deleted. It is idempotent.
 func (s *Store) RecoverSpans(request Recovery, done func(error)) {
 	s.postRecoveryTask(done, func() error {
 		encoded, err := s.config.Engine.Get(appendLocalKey(nil, recoveredKind, 0))
@@ -168,10 +170,12 @@ func (s *Store) RecoverSpans(request Recovery, done func(error)) {
 
 // recoverReplica replaces r by replicas of its pending keys with a new ID, which ignore the messages of the former members.
 func (s *Store) recoverReplica(r *replica, request *Recovery) error {
-	if err := s.saveCorruptReplica(r); err != nil {
+	corruptSpans, err := s.listCorruptSpans(r)
+	if err == nil && len(corruptSpans) > 0 {
+		err = s.saveCorruptReplica(r)
+	}
+	if err != nil {
 		return err
-	} else if s.isRecoveryQuarantined(r) {
-		return s.destroyReplica(r, r.id+1)
 	}
 	// The left side's log decides an unfinished merge. Both sides are on the same nodes, so both have lost their majority.
 	if left := s.findAbsorber(r); left != nil {
@@ -182,9 +186,11 @@ func (s *Store) recoverReplica(r *replica, request *Recovery) error {
 	if err := s.applyWholeLog(r); err != nil {
 		return err
 	}
-	states, err := s.divideState(r, request)
+	states, err := s.divideState(r, corruptSpans, request)
 	if err != nil {
 		return err
+	} else if len(states) == 0 {
+		return s.destroyReplica(r, r.id+1)
 	}
 	s.detachReplica(r)
 	var spans []keys.Span

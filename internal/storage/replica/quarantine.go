@@ -2,6 +2,8 @@ package replica
 
 import (
 	"bytes"
+	"encoding/json"
+	"errors"
 	"maps"
 	"slices"
 
@@ -71,13 +73,32 @@ func (s *Store) quarantineIfCorrupt(r *replica, readError error) error {
 	return readError
 }
 
-// isRecoveryQuarantined reports whether a forced recovery of r would adopt arbitrary keys, which includes the other side of its merge.
-func (s *Store) isRecoveryQuarantined(r *replica) bool {
-	other := s.findAbsorber(r)
-	if r.merge != nil {
-		other = s.directory.byID[r.merge.right.RangeID]
+// quarantineRecord is the value of quarantineKind.
+type quarantineRecord struct {
+	// Spans cover the arbitrary cluster keys. If it is absent, all keys are arbitrary.
+	Spans []keys.Span `json:"spans,omitempty"`
+}
+
+// listCorruptSpans returns the keys of r that are unreadable, or arbitrary since a patch.
+func (s *Store) listCorruptSpans(r *replica) ([]keys.Span, error) {
+	var record quarantineRecord
+	encoded, err := s.config.Engine.Get(appendLocalKey(nil, quarantineKind, r.rangeID))
+	if encoded != nil {
+		err = json.Unmarshal(encoded, &record)
 	}
-	return r.isQuarantined || other != nil && other.isQuarantined
+	if r.isQuarantined && record.Spans == nil {
+		return []keys.Span{r.descriptor.Span}, err
+	} else if damagedSpans := s.damagedSpans.Load(); damagedSpans != nil {
+		record.Spans = append(record.Spans, *damagedSpans...)
+	}
+	return slices.DeleteFunc(record.Spans, func(span keys.Span) bool { return !span.Overlaps(r.descriptor.Span) }), err
+}
+
+// quarantineDamage is quarantineReplica before a patch. It records which keys stay valid for a forced recovery.
+func (s *Store) quarantineDamage(r *replica) error {
+	spans, listError := s.listCorruptSpans(r)
+	encoded, err := json.Marshal(quarantineRecord{Spans: spans})
+	return errors.Join(listError, err, s.quarantineReplica(r), s.applier.batch.Set(appendLocalKey(nil, quarantineKind, r.rangeID), encoded, nil))
 }
 
 // listClearedSpans returns the stored spans that a deletion of span must cover. If corruption hides some, it covers every kind of

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -20,7 +21,7 @@ func (request *Recovery) listPendingSteps(nodeID kv.NodeID, bounds keys.Span) (p
 	for _, step := range request.Plan.ListSteps(nodeID) {
 		for _, remaining := range step.Span.Intersect(bounds).Subtract(request.progress.Spans) {
 			for _, span := range splitAtPartialDatabases(remaining) {
-				part := recovery.Step{Span: span}
+				part := recovery.Step{Span: span, Source: step.Source}
 				if bytes.Equal(span.Start, step.Span.Start) {
 					part.RangeID = step.RangeID
 				}
@@ -67,8 +68,8 @@ func (s *Store) measureState(state *rangeState, request *Recovery) (err error) {
 	return err
 }
 
-// divideState returns the state of a recovered range for each pending step in the span of r.
-func (s *Store) divideState(r *replica, request *Recovery) (states []rangeState, err error) {
+// divideState returns the state of a recovered range for each pending step whose source is r.
+func (s *Store) divideState(r *replica, corruptSpans []keys.Span, request *Recovery) (states []rangeState, err error) {
 	descriptor := r.descriptor
 	start, applicationState := descriptor.Span.Start, r.applicationState
 	splitData := func(key []byte) (err error) {
@@ -80,6 +81,10 @@ func (s *Store) divideState(r *replica, request *Recovery) (states []rangeState,
 		return err
 	}
 	for _, step := range request.listPendingSteps(s.config.NodeID, descriptor.Span) {
+		// A patch may have followed the survey.
+		if !step.Source.IsReplica() || r.isQuarantined && slices.ContainsFunc(corruptSpans, step.Span.Overlaps) {
+			continue
+		}
 		state, span := r.rangeState, step.Span
 		state.descriptor, state.merge, state.frozenBy = s.makeRecoveredDescriptor(step, request.Plan), nil, mergeID{}
 		hasNewID := state.descriptor.RangeID != r.rangeID

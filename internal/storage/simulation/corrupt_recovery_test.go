@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/recovery"
 )
 
 func TestForcedRecoveryKeepsACheckpointOfAQuarantinedReplica(t *testing.T) {
@@ -40,4 +41,37 @@ func TestForcedRecoveryKeepsACheckpointOfAQuarantinedReplica(t *testing.T) {
 	require.True(t, iterator.First())
 	require.NoError(t, iterator.Close())
 	require.NoError(t, checkpoint.Close())
+}
+
+func TestForcedRecoveryKeepsTheIntactKeysOfACorruptReplica(t *testing.T) {
+	for _, isPatched := range []bool{false, true} {
+		c := newFilledCluster(t, 3)
+		c.blockSnapshots()
+		survivor := c.nodes[2]
+		survivor.corruptAndReadRow(corruptRowIndex)
+		if isPatched {
+			c.waitForPatch(survivor)
+		}
+		c.nodes[0].crash()
+		c.nodes[1].crash()
+		c.runFor(5 * time.Second)
+		survey := c.surveyNodes(survivor.id)
+		survey.Nodes[survivor.id] = recovery.NodeSurvey{Copies: survey.Nodes[survivor.id].Copies, AcceptsRanges: true, HasBackupStore: true}
+		plan := c.makePlan(survey)
+		c.applyPlan(survivor, plan)
+		survivor.crash()
+		survivor.start()
+
+		for _, index := range []int{0, corruptRowIndex, fillerRowCount - 1} {
+			key, expected := makeFillerRow(index)
+			if index == corruptRowIndex {
+				expected = nil
+			}
+			value, err := survivor.engine.Get(key)
+			require.NoError(t, err)
+			require.Equal(t, expected, value, "row %d, isPatched %v", index, isPatched)
+			step := plan.Steps[slices.IndexFunc(plan.Steps, func(step recovery.Step) bool { return step.Span.Contains(key[keys.SpaceLength:]) })]
+			require.Equal(t, index != corruptRowIndex, step.Source.IsReplica(), "row %d, isPatched %v", index, isPatched)
+		}
+	}
 }

@@ -81,7 +81,7 @@ func (c *counterCluster) recoverReplica(n *node, request replicaRecovery) []keys
 		}
 	}
 	for _, span := range own.Span.Subtract(superseded) {
-		step := recovery.Step{Span: span, NodeID: n.id}
+		step := recovery.Step{Span: span, NodeID: n.id, Source: recovery.Source{RangeID: own.RangeID}}
 		if bytes.Equal(span.Start, own.Span.Start) {
 			step.RangeID = own.RangeID
 		}
