@@ -43,8 +43,8 @@ func TestTableLockWaitsForAnInsertThatHasItsSequenceValue(t *testing.T) {
 	})
 }
 
-// The read of the counter conflicts at the commit, so the whole query runs again.
-func TestRetryRepeatsTheResultsOfASequenceThatItHasSet(t *testing.T) {
+// The read of the counter conflicts at the commit, so the whole query runs again. It has then read the commit with 1002.
+func TestRetryRenewsOutdatedValuesWithoutRepeatingSetval(t *testing.T) {
 	const schema = "CREATE SEQUENCE ticket; CREATE TABLE counter (total int); CREATE TABLE issued (value bigint); INSERT INTO counter VALUES (0)"
 	forEachLayout(t, schema, func(t *testing.T, setter, other *sqltest.Connection) {
 		other.Run("SELECT pg_advisory_lock(1)")
@@ -55,7 +55,19 @@ func TestRetryRepeatsTheResultsOfASequenceThatItHasSet(t *testing.T) {
 		other.Run("SELECT pg_advisory_unlock(1)")
 		require.Empty(t, finish())
 		other.Run("INSERT INTO issued SELECT nextval('ticket')")
-		require.Equal(t, "{1,1001,1002,1003}", other.Run("SELECT array_agg(value ORDER BY value) FROM issued"))
+		require.Equal(t, "{1,1002,1003,1004}", other.Run("SELECT array_agg(value ORDER BY value) FROM issued"))
+	})
+}
+
+func TestRetryFailsIfAValueBeforeItsSetvalIsOutdated(t *testing.T) {
+	const schema = "CREATE SEQUENCE ticket; CREATE TABLE counter (total int); CREATE TABLE issued (value bigint); INSERT INTO counter VALUES (0)"
+	forEachLayout(t, schema, func(t *testing.T, setter, other *sqltest.Connection) {
+		other.Run("SELECT pg_advisory_lock(1)")
+		finish := startStatement(t, setter, "INSERT INTO issued SELECT nextval('ticket') + total FROM counter; SELECT setval('ticket', 1000); SELECT pg_advisory_xact_lock(1)")
+		require.Eventually(t, func() bool { return other.Run("SELECT last_value FROM ticket") == "1000" }, 10*time.Second, time.Millisecond)
+		other.Run("UPDATE counter SET total = 1; INSERT INTO issued SELECT nextval('ticket')")
+		other.Run("SELECT pg_advisory_unlock(1)")
+		require.Equal(t, "40001", finish())
 	})
 }
 

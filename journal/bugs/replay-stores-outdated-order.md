@@ -13,9 +13,11 @@ Otherwise it fails. It cannot take new values, because it does not repeat `setva
 
 **Cost.** Such a block now gets `40P01` or `40001`, and so does one whose client has seen a `statement_timestamp()` that the replay renews.
 
-**Tried and removed.** The retry of a single query also repeats the values of a sequence that the query has set, which the manual states. Renewing those passed every test but the one of that rule.
-But a leader change can skip values too, so a query that resets a sequence to number rows from 1 could then number them from above their count.
+**The retry of a single query** had the same fault. It now repeats the values of a sequence that it has set under the same condition. Otherwise it takes new values after its last `setval`,
+as if the other sessions' calls had come first. A value between a read and a `setval` cannot be renewed, so that query gets `40001`.
 
-**Open.** Such a query therefore still stores an outdated ID if it is retried after a deadlock. The expected failure is test/bugs/history/retry_after_setval_stores_outdated_order.
+This was first rejected, because a leader change between the two executions also skips values, and a query that resets a busy sequence to number rows from 1 then starts above their count.
+But such a leader change leaves a gap of up to 1,024 values without any retry too. A gap is documented behavior, and a wrong order is not.
 
-**Tests.** `TestReplayRenewsStatementTimestamps`, `TestReplayFailsAfterAValueOfASetSequenceBecomesOutdated` and test/bugs/history/replay_stores_outdated_order.
+**Tests.** `TestReplayRenewsStatementTimestamps`, `TestReplayFailsAfterAValueOfASetSequenceBecomesOutdated`, `TestRetryRenewsOutdatedValuesWithoutRepeatingSetval`,
+`TestRetryFailsIfAValueBeforeItsSetvalIsOutdated`, test/bugs/history/replay_stores_outdated_order and retry_after_setval_stores_outdated_order.

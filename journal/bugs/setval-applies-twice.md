@@ -13,7 +13,7 @@ rejected, because those lie in the home range. The request is not abandoned on a
 
 **Cost.** `setval` takes two commits in place of one. A statement that calls it after 4,096 other changes of sequences is not retried.
 
-**Tests.** `TestResentSetvalAppliesOnce`, `TestRetryRepeatsTheResultsOfASequenceThatItHasSet`, and test/bugs/transactions/retry_repeats_setval and
+**Tests.** `TestResentSetvalAppliesOnce`, `TestRetryRenewsOutdatedValuesWithoutRepeatingSetval`, and test/bugs/transactions/retry_repeats_setval and
 resent_setval_applies_twice.
 
 **Second version.** A tester (a model) of the fix found three gaps. A retry with another argument, as from `max(id)`, set the sequence back; it can now only advance it. The record was keyed by the

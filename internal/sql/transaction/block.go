@@ -113,12 +113,17 @@ func (r *Runner) EndBlock(isCommit, isChained bool) (isCommitted bool, err error
 	if isCommitted = isCommit && r.transaction.state != stateFailedBlock; isCommitted {
 		err = r.Commit()
 	} else {
+		// As in PostgreSQL, the savepoints are rolled back before the access mode is chained.
+		for entry := r.transaction.savepoints; entry != nil; entry = entry.start.savepoints {
+			wasReadOnly = entry.start.isReadOnly
+		}
 		r.rollBack(eventEnd)
 	}
 	if err != nil || !isChained {
 		return isCommitted, err
 	}
 	r.startTransaction(time.Now())
+	r.transaction.isInitiallyReadOnly = wasReadOnly
 	return isCommitted, r.BeginBlock(func() error { r.transaction.isReadOnly = wasReadOnly; return nil })
 }
 

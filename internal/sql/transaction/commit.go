@@ -223,7 +223,7 @@ func (r *Runner) Fail() {
 		r.rollBack(eventEnd)
 	case t.savepoints == nil:
 		// Nothing can be saved, so the locks are released before the client's ROLLBACK.
-		isReadOnly, commitError := t.isReadOnly, t.commitError
+		isReadOnly, commitError := t.isInitiallyReadOnly, t.commitError
 		r.rollBack(eventFail)
 		t.isReadOnly, t.commitError, t.startSerial = isReadOnly, commitError, r.portals.GetSerial()
 	default:

@@ -154,6 +154,8 @@ type transaction struct {
 	writeState writeState
 	startTime  time.Time
 	isReadOnly bool
+	// isInitiallyReadOnly is the default or chained access mode, to which an error outside a savepoint returns.
+	isInitiallyReadOnly bool
 	// isEnding is set during COMMIT and ROLLBACK, whose errors end the transaction even in a block.
 	isEnding bool
 	// isCommitting is set once the commit has been sent, after which an error needs no verification.
@@ -255,6 +257,7 @@ func (r *Runner) startTransaction(now time.Time) {
 	if t := &r.transaction; t.state == stateIdle {
 		t.state.apply(eventStart)
 		t.isReadOnly, t.startSerial = r.isReadOnlyByDefault(), r.portals.GetSerial()
+		t.isInitiallyReadOnly = t.isReadOnly
 		t.startTime, r.environment.TransactionTime = now, types.TimestampFromTime(now)
 		r.environment.TransactionID = 0
 	}

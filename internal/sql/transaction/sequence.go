@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // sequenceTracker holds the session's state of sequences, none of which a rollback undoes.
@@ -100,26 +101,12 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 	}
 	r.record.markNewValue()
 	changes := &r.retryScope.sequenceChanges
-	change := changes.takeValues(request.key, count)
-	isKept := change.allocatedCount > 0 && change.increment == sequence.Increment
-	if isKept {
-		if isKept, err = t.keepValues(ctx, sequence, change.first, change.allocatedCount, change.version); err != nil {
-			return 0, 0, err
-		}
-		_, isSetLater := changes.findAssignment(request.key)
-		isKept = isKept || isSetLater
-	}
-	if isKept && !changes.hasAssignment(request.key) && t.hasReadOrLocked() {
-		// The restart may have read a row with a later value, or waited for the lock under which that was taken.
-		remainingCount := change.allocatedCount + countValues(changes.earlier, request.key) + changes.omittedCounts[request.key]
-		if isKept, err = t.areValuesLatest(ctx, sequence, change.first, remainingCount); err != nil {
-			return 0, 0, err
-		} else if !isKept {
-			changes.earlier = slices.DeleteFunc(changes.earlier, func(earlier sequenceChange) bool { return earlier.key == request.key })
-		}
+	change, isKept, err := t.takeEarlierValues(ctx, sequence, count)
+	if err != nil {
+		return 0, 0, err
 	}
 	if !isKept {
-		change = sequenceChange{valueRequest: request, increment: sequence.Increment}
+		change = sequenceChange{valueRequest: request, increment: sequence.Increment, followsRead: t.hasReadOrLocked()}
 		if change.first, change.allocatedCount, err = t.Txn.AdvanceSequence(ctx, sequence, count); err != nil {
 			return 0, 0, err
 		}
@@ -130,6 +117,36 @@ func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, 
 	changes.add(change)
 	r.record.recordValue(recordedValue{valueRequest: request, first: change.first, allocatedCount: change.allocatedCount, sequenceVersion: change.version})
 	return change.first, change.allocatedCount, nil
+}
+
+// takeEarlierValues returns at most count values that an earlier execution of the retry scope has allocated, and reports whether they are
+// ordered like new ones.
+func (t *storageTxn) takeEarlierValues(ctx context.Context, sequence kv.Sequence, count int) (change sequenceChange, isKept bool, err error) {
+	key, changes := int64(sequence.OID), &t.runner.retryScope.sequenceChanges
+	var use sequenceUse
+	if len(changes.earlier) > 0 && changes.hasAssignment(key) {
+		use = collectSequenceUses(nil, &t.runner.retryScope)[key]
+	}
+	if change = changes.takeValues(key, count); change.allocatedCount == 0 || change.increment != sequence.Increment {
+		return change, false, nil
+	}
+	_, isSetLater := changes.findAssignment(key)
+	isKept, err = t.keepValues(ctx, sequence, change.first, change.allocatedCount, change.version)
+	if isKept = isKept || isSetLater; err != nil || !isKept || !t.hasReadOrLocked() || isSetLater && !change.followsRead {
+		return change, isKept, err
+	}
+	// The restart may have read a row with a later value, or waited for the lock under which that was taken.
+	if !use.isAssigned {
+		use = sequenceUse{firstValue: change.first, valueCount: change.allocatedCount + countValues(changes.earlier, key) + changes.omittedCounts[key]}
+	}
+	if isKept, err = t.areValuesLatest(ctx, sequence, use.firstValue, max(use.valueCount, 1)); err != nil || isKept {
+		return change, isKept, err
+	} else if isSetLater {
+		// A new value would follow the setval that it must precede.
+		return change, false, sqlstate.Errorf(sqlstate.SerializationFailure, "could not serialize access due to concurrent use of a sequence that this query has set")
+	}
+	changes.earlier = slices.DeleteFunc(changes.earlier, func(earlier sequenceChange) bool { return earlier.key == key })
+	return change, false, nil
 }
 
 // hasReadOrLocked reports whether the transaction may have observed a commit that has a later sequence value than an earlier execution's.

@@ -16,6 +16,8 @@ type sequenceChange struct {
 	allocatedCount   int
 	// version is kv.Txn.GetSequenceVersion.
 	version kv.Version
+	// followsRead is set if the transaction had read or locked when it allocated one of the values.
+	followsRead bool
 }
 
 func (c *sequenceChange) getNextValue() int64 { return c.first + int64(c.allocatedCount)*c.increment }
@@ -59,7 +61,7 @@ func (c *sequenceChanges) add(change sequenceChange) bool {
 	if index >= 0 && change.kind == sequenceValues {
 		last := &c.current[index]
 		if last.kind == sequenceValues && last.increment == change.increment && last.version == change.version && last.getNextValue() == change.first {
-			last.allocatedCount += change.allocatedCount
+			last.allocatedCount, last.followsRead = last.allocatedCount+change.allocatedCount, last.followsRead || change.followsRead
 			return true
 		}
 	}
