@@ -38,6 +38,8 @@ The first version refused a range that the last plan had already recovered. That
 It also added the saved extents to the surviving extent index. `TestRangeRecovery` then could not read a past state at seeds 2 and 7. That was attributed to an unrecorded upload, and the whole index
 was replaced. The cause was an unfenced uploader, and the replacement [lost other history](bugs/recovery-breaks-extent-index.md).
 
+Suspension did not make the SQL gaps unnecessary, because it can be lifted. [They came back](bugs/recovery-reuses-column-ids.md#a-regression) for the databases that are not restored.
+
 ## What remains
 
 Versions, generations and the system range's IDs still skip a gap, because the lost nodes issued values that no survivor knows. The version clock now jumps once for a plan, not for each range,

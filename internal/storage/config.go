@@ -50,7 +50,9 @@ type Config struct {
 	AcceptsOldDisk bool
 	// FilterDrops is kvclient.Config.FilterDrops.
 	FilterDrops kv.DropFilter
-	Placement   placement.Config
+	// RecoveryCounter is concurrency.Config.RecoveryCounter.
+	RecoveryCounter concurrency.CounterRecord
+	Placement       placement.Config
 	// Backup needs only its store and its window. Without a store, the node makes no backup.
 	Backup backup.Config
 

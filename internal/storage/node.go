@@ -278,7 +278,7 @@ func (n *node) openServer(identity control.Identity) (err error) {
 	n.allocator = &allocator{system: n.client.OpenSystemDatabase()}
 	memory := n.config.planMemory()
 	config := concurrency.Config{
-		Engine: n.engine.DB, Clock: n.config.Clock, Scheduler: admission.NewProcessScheduler(),
+		Engine: n.engine.DB, Clock: n.config.Clock, Scheduler: admission.NewProcessScheduler(), RecoveryCounter: n.config.RecoveryCounter,
 		RowCacheSize: int(memory.rowCacheSize), ScanCacheSize: int(memory.scanCacheSize), RequestMemorySize: memory.requestMemorySize,
 		Settings: n.settings.Cache, Client: n.client, Backup: n.prepareBackup(identity), Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
 		IsNodeLive: func(nodeID kv.NodeID) bool {

@@ -8,11 +8,13 @@ import (
 	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/storage"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
 )
 
 // Run is storage.Run for a cluster of SQL databases.
 func Run(ctx context.Context, config storage.Config) error {
 	config.FilterDrops = catalog.SelectUnusedSpans
+	config.RecoveryCounter = concurrency.CounterRecord{Key: catalog.CountersKey, Advance: catalog.SkipLostIndexIDs}
 	return storage.Run(ctx, config)
 }
 

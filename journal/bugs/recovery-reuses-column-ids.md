@@ -20,7 +20,16 @@ failed for lack of storage budget, and that stored composite values still showed
 
 **Tests.** In test/bugs/replication, recovery_reuses_column_id, recovery_reuses_attribute_position and add_column_fails_after_recovery.
 
-## Open
+## A regression
 
-The [recovery plan](../recovery-plan.md) replaced these gaps: it restores a split database whole, or else suspends it. If an operator unsuspends that database, its next
-column again shows a lost one's values. The expected failure test/bugs/replication/unsuspended_database_reuses_column_id shows this. Table IDs and enum labels have no gap either.
+The [recovery plan](../recovery-plan.md) removed these gaps, because it restores a split database whole, or else suspends it. But an operator can unsuspend or clone that database,
+and also the copy of its unsaved rows. Its next column, table or label then showed a lost one's values again. So did those of a database that storage format 3 had recovered.
+
+| Option | Finding |
+| --- | --- |
+| A flag in the header that refuses unsuspension | A clone has a new header, and the app stays down until its dump is loaded. |
+| Refuse all schema changes once the catalog has counted a recovery | It would freeze the schemas of databases that storage format 3 recovered. |
+| **Count the recovery in the catalog again** | The count travels with clones and backups, and a restore of an earlier state removes it. |
+
+Columns no longer skip a guessed 100 IDs. The first `ADD COLUMN` of an older table reads its rows, and continues after the highest stored ID, which needs no storage budget.
+Index IDs skip 2^20, and labels are shifted, as before. The tests are internal/sql/ddl/recovery_test.go and test/bugs/replication/unsuspended_database_reuses_column_id.

@@ -118,3 +118,19 @@ func Locate(row []byte, ids []uint64, locations []Location) bool {
 	}
 	return position <= len(row) && position+1 != len(row)
 }
+
+// FindLastID returns the ID of the last well-formed field of row, or 0.
+func FindLastID(row []byte) (lastID uint64) {
+	for position := 1; position < len(row); {
+		id, idSize := binary.Uvarint(row[position:])
+		if idSize <= 0 {
+			break
+		}
+		_, valueSize := LocatePayload(row[position+idSize:])
+		if valueSize < 0 {
+			break
+		}
+		lastID, position = id, position+idSize+valueSize
+	}
+	return lastID
+}

@@ -52,7 +52,7 @@ type counters struct {
 	bindsByIdentity bool
 	// hasNoOrphanKeys is false in a catalog of format 1 or 2, until the index IDs from nextIndexID on are known to have no keys.
 	hasNoOrphanKeys bool
-	// recoveryCount is unused. Storage format 3 has it after a forced recovery.
+	// recoveryCount counts the forced recoveries of the home range while the database was split.
 	recoveryCount uint32
 }
 

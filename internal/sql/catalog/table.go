@@ -50,7 +50,7 @@ type Table struct {
 	Kind            TableKind
 	Columns         []Column // Live columns, in ascending ID order.
 	LastColumnID    ColumnID // The highest ID ever assigned, including dropped columns.
-	recoveryCount   uint32   // Unused, as counters.recoveryCount.
+	recoveryCount   uint32   // counters.recoveryCount at the creation or the last ADD COLUMN.
 	Primary         *Index   // Stores the rows. It has no keys and no name if they are keyed by a hidden row ID.
 	Indexes         []*Index // Secondary indexes, in creation order.
 	Checks          []*Check // Sorted by name, which is the evaluation order.

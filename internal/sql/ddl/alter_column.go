@@ -18,6 +18,9 @@ func (t *tableEditor) addColumn(command *pg.AlterTableCmd) error {
 	if err := checkColumnNameUnused(t.table, definition.Colname); err != nil {
 		return t.skipDuplicate(command.MissingOk, err)
 	}
+	if err := t.skipLostColumnIDs(); err != nil {
+		return err
+	}
 	before := t.Catalog
 	constraints, err := t.defineColumn(definition)
 	if err != nil {

@@ -113,16 +113,17 @@ func (e *executor) addLabel(enum *catalog.Enum, statement *pg.AlterEnumStmt) (er
 			position++
 		}
 	}
-	label := types.EnumLabel{OID: e.editor.AllocateOIDs(enum.SchemaOID, 1), Name: statement.NewVal, SortOrder: 1}
+	offset := e.Catalog.GetSortOrderOffset()
+	label := types.EnumLabel{OID: e.editor.AllocateOIDs(enum.SchemaOID, 1), Name: statement.NewVal, SortOrder: 1 - offset}
 	switch {
 	case len(enum.Labels) == 0:
 	case position == 0:
-		label.SortOrder = enum.Labels[0].SortOrder - 1
+		label.SortOrder = enum.Labels[0].SortOrder - 1 - offset
 	case position == len(enum.Labels):
-		label.SortOrder = enum.Labels[position-1].SortOrder + 1
+		label.SortOrder = enum.Labels[position-1].SortOrder + 1 - offset
 	default:
 		lower, upper := enum.Labels[position-1], enum.Labels[position]
-		label.SortOrder = (lower.SortOrder + upper.SortOrder) / 2
+		label.SortOrder = (lower.SortOrder+upper.SortOrder)/2 - offset*(upper.SortOrder-lower.SortOrder)
 		if label.SortOrder <= lower.SortOrder || label.SortOrder >= upper.SortOrder {
 			return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, `no sort order is left between enum labels "%s" and "%s"`, lower.Name, upper.Name).MarkRestriction()
 		}

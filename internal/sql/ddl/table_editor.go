@@ -25,7 +25,7 @@ func (e *executor) newTable(header catalog.Header, kind catalog.TableKind) (*tab
 			"so you must use a name that doesn't conflict with any existing type.")
 	}
 	header.OID = e.editor.AllocateOIDs(header.SchemaOID, catalog.TypeOIDCount)
-	definition := &catalog.Table{Header: header, Kind: kind}
+	definition := e.Catalog.NewTable(header, kind)
 	if kind == catalog.KindTable || kind == catalog.KindMaterializedView {
 		id, err := e.allocateIndexID(&header)
 		if err != nil {

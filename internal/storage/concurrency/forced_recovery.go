@@ -62,6 +62,13 @@ type ForcedRecovery struct {
 	SystemSequenceIDs []uint32
 }
 
+// CounterRecord is a record of a database's catalog, whose format storage does not know. The zero value is none.
+type CounterRecord struct {
+	Key []byte
+	// Advance returns the record's value after a recovery. Its argument is empty if the record is absent.
+	Advance func(value []byte) ([]byte, error)
+}
+
 // MakeRecoveryCommand implements replica.MakeRecoveryCommand.
 func (s *Server) MakeRecoveryCommand(forced ForcedRecovery, span keys.Span, state []byte) (*replica.Command, error) {
 	watermarks := mvcc.DecodeWatermarks(state)
@@ -112,7 +119,10 @@ func (r *recoveryRewriter) rewriteSpan(span keys.Span) error {
 			r.deleteDatabase(prefix, header)
 			return true, nil
 		}
-		return true, r.invalidateDatabase(prefix, header)
+		if counter := r.server.config.RecoveryCounter; counter.Key != nil && bytes.HasPrefix(span.End, prefix) {
+			err = r.updateRecord(prefix, header.Incarnation, counter.Key, counter.Advance)
+		}
+		return true, cmp.Or(err, r.invalidateDatabase(prefix, header))
 	})
 }
 

@@ -51,6 +51,8 @@ type Config struct {
 	IsCongested func() bool
 	// IsNodeLive, if set, gives the failure detector's opinion of a storage node.
 	IsNodeLive func(kv.NodeID) bool
+	// RecoveryCounter is advanced when the home range of a split database is recovered, because its other ranges can hold the rows of lost schema changes.
+	RecoveryCounter CounterRecord
 	// Logger defaults to slog.Default.
 	Logger *slog.Logger
 	// Random defaults to rand.Uint64. It must be safe for concurrent use.

@@ -1,7 +1,7 @@
 """Promise: after `range recover`, a new column is NULL in every existing row.
 
 The survivor of a split database's home range has missed a migration, whose backfill the other ranges keep. `--skip-restore` suspends the database, and
-the operator unsuspends it. The next column gets the ID of the lost one. CONTROL=1 restores the database from the backup.
+the operator unsuspends it. The next column must not get the ID of the lost one. CONTROL=1 restores the database from the backup.
 """
 import time
 
