@@ -187,6 +187,19 @@ func TestBacklogsOfSeveralDatabasesHoldOnlyLargeCommits(t *testing.T) {
 	require.True(t, second.commitRowsAndObserve(largeRow, releaseLink))
 }
 
+func TestSinglePartBacklogsHoldCommitsOnceTheyExceedTheLinkTogether(t *testing.T) {
+	t.Parallel()
+	first, _, releaseLink := newSlowFixture(t)
+	releaseLink()
+	second, row := first.createDatabase("second"), makeRows(8, 0, 1, makeRandomValue(60_000))
+	second.flushChanges()
+	second.waitUntilUploaded()
+	first.uploadRate.Store(25_000)
+	require.False(t, first.commitRowsAndObserve(row, func() {}))
+	state := second.commitRows(row)
+	require.True(t, second.isUploaded(state.version))
+}
+
 func TestOnlyLargeObjectsLowerTheUploadRate(t *testing.T) {
 	uploader := NewUploader(Config{}, idleInterval)
 	for _, step := range []struct {

@@ -2,8 +2,10 @@ package concurrency
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -17,6 +19,8 @@ const (
 	maxQueuedUploadSize = 4 << 20
 	// maxExportRate is the bytes per second at which the changes of one database are assumed to be read and compressed.
 	maxExportRate = 32 << 20
+	// backlogSweepInterval is the minimum time between two visits of all backlogs of a node.
+	backlogSweepInterval = time.Second
 )
 
 // backupBacklog describes the changes of a database that the backup lacks. Times are Unix microseconds.
@@ -88,7 +92,7 @@ func (a *attempt) addToBacklogLocked(pending *proposal, change *message.Change) 
 			size += len(mutation.Key) + len(mutation.Value)
 		}
 	}
-	if backlog.addChange(change.Version, size) && backlog.size > backlogPartSize {
+	if backlog.addChange(change.Version, size) || backlog.size > roundUpSize(backlog.size-size) {
 		a.updateNodeBacklogLocked()
 	}
 	return size
@@ -136,45 +140,81 @@ func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
 
 // estimateUploadDurationLocked returns how long the export and upload of size bytes of the database would take now.
 func (a *attempt) estimateUploadDurationLocked(size int) time.Duration {
-	seconds := float64(size)/maxExportRate + float64(size+a.view.backlog.neighborSize)/float64(a.server.config.Backup.GetUploadRate())
+	neighborSize := a.view.backlog.neighborSize + int(a.server.backlog.singlePartSize.Load())
+	seconds := float64(size)/maxExportRate + float64(size+neighborSize)/float64(a.server.config.Backup.GetUploadRate())
 	return time.Duration(seconds * float64(time.Second))
 }
 
 func (a *attempt) updateNodeBacklogLocked() {
-	a.view.backlog.neighborSize, a.view.backlog.smallNeighborSize = a.server.backlog.updateSize(a.tenant.prefix, a.view.leader, a.view.backlog.size)
+	backlog := &a.view.backlog
+	backlog.neighborSize, backlog.smallNeighborSize = a.server.backlog.updateSize(a.tenant.prefix, databaseBacklog{leader: a.view.leader, size: backlog.size, updateTime: a.now})
 }
 
-// nodeBacklog holds the backlogs above backlogPartSize, which compete for a node's link to the store.
+// nodeBacklog holds the backlogs that compete for a node's link to the store.
 type nodeBacklog struct {
-	mutex    sync.Mutex
-	byPrefix map[string]databaseBacklog
+	mutex sync.Mutex
+	// byPrefix holds the backlogs above backlogPartSize, and singlePartByPrefix the others, which are too many to visit in a commit.
+	byPrefix, singlePartByPrefix map[string]databaseBacklog
+	// singlePartSize is the sum of the sizes in singlePartByPrefix. Commits read it without the mutex.
+	singlePartSize atomic.Int64
+	sweepTime      time.Duration
 }
 
 type databaseBacklog struct {
-	leader *leader
-	size   int
+	leader     *leader
+	size       int
+	updateTime time.Duration
 }
 
+// roundUpSize returns an upper bound of size that changes only when size doubles, so that few commits report to the node.
+func roundUpSize(size int) int { return 1<<bits.Len(uint(size)) - 1 }
+
 // updateSize sets the backlog of one database, and returns the bytes of the others that the link carries until that is uploaded.
-// smallNeighborSize counts only the backlogs up to maxSmallBacklogSize.
-func (n *nodeBacklog) updateSize(prefix []byte, home *leader, size int) (neighborSize, smallNeighborSize int) {
+// smallNeighborSize counts only the backlogs up to maxSmallBacklogSize. Both omit singlePartSize.
+func (n *nodeBacklog) updateSize(prefix []byte, backlog databaseBacklog) (neighborSize, smallNeighborSize int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	delete(n.byPrefix, string(prefix))
-	if size <= backlogPartSize {
+	if n.byPrefix == nil {
+		n.byPrefix, n.singlePartByPrefix = map[string]databaseBacklog{}, map[string]databaseBacklog{}
+	}
+	n.sweepLocked(backlog.updateTime)
+	n.removeLocked(string(prefix))
+	if backlog.size == 0 {
 		return 0, 0
-	} else if n.byPrefix == nil {
-		n.byPrefix = map[string]databaseBacklog{}
+	} else if backlog.size <= backlogPartSize {
+		backlog.size = min(roundUpSize(backlog.size), backlogPartSize)
+		n.singlePartByPrefix[string(prefix)] = backlog
+		n.singlePartSize.Add(int64(backlog.size))
+		return 0, 0
 	}
 	for neighborPrefix, neighbor := range n.byPrefix {
 		if neighbor.leader.isStopped.Load() {
-			delete(n.byPrefix, neighborPrefix)
+			n.removeLocked(neighborPrefix)
 			continue
 		} else if neighbor.size <= maxSmallBacklogSize {
 			smallNeighborSize += neighbor.size
 		}
-		neighborSize += min(neighbor.size, max(size, maxQueuedUploadSize))
+		neighborSize += min(neighbor.size, max(backlog.size, maxQueuedUploadSize))
 	}
-	n.byPrefix[string(prefix)] = databaseBacklog{leader: home, size: size}
+	n.byPrefix[string(prefix)] = backlog
 	return neighborSize, smallNeighborSize
+}
+
+func (n *nodeBacklog) removeLocked(prefix string) {
+	n.singlePartSize.Add(-int64(n.singlePartByPrefix[prefix].size))
+	delete(n.singlePartByPrefix, prefix)
+	delete(n.byPrefix, prefix)
+}
+
+// sweepLocked removes the entries of singlePartByPrefix that no upload will: those of former leaderships and deleted databases.
+func (n *nodeBacklog) sweepLocked(now time.Duration) {
+	if now-n.sweepTime < backlogSweepInterval {
+		return
+	}
+	n.sweepTime = now
+	for prefix, backlog := range n.singlePartByPrefix {
+		if backlog.leader.isStopped.Load() || now-backlog.updateTime > maxHeldBackupLag {
+			n.removeLocked(prefix)
+		}
+	}
 }

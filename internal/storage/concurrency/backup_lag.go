@@ -63,6 +63,9 @@ func (a *attempt) forecastBackupLocked(commitSize int) (forecast backupForecast)
 	hasStagedCommit := state.PendingVersion != 0 && backlog.stagedVersion >= state.PendingVersion
 	hasUnmeasuredWork := hasStagedCommit || state.PendingVersion != 0 && isInherited && home.usage.StorageBytes > maxSmallBacklogSize
 	isExempt := commitSize <= maxSmallCommitSize && size <= maxSmallBacklogSize && !isUnbounded && !hasUnmeasuredWork && undecidedAge <= maxUsualDecisionDelay
+	// Small backlogs that exceed the link together are a cause of their lag.
+	smallBacklogSize := backlog.smallNeighborSize + int(a.server.backlog.singlePartSize.Load())
+	isExempt = isExempt && float64(uploadAttemptCount*smallBacklogSize) <= maxBackupLag.Seconds()*float64(listener.GetUploadRate())
 	if isExempt && size <= backlogPartSize {
 		return forecast
 	}
@@ -77,8 +80,6 @@ func (a *attempt) forecastBackupLocked(commitSize int) (forecast backupForecast)
 	if register, isRegister := a.request.Body.(*message.Register); hasStagedCommit || isRegister && register.IsStaged {
 		uploadDuration += intentResolutionDuration
 	}
-	// Small backlogs that exceed the link together are a cause of their lag.
-	isExempt = isExempt && float64(uploadAttemptCount*backlog.smallNeighborSize) <= maxBackupLag.Seconds()*float64(listener.GetUploadRate())
 	forecast.isLate = isUnbounded || !isExempt && forecast.lag+uploadAttemptCount*uploadDuration > maxBackupLag
 	return forecast
 }
