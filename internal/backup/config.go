@@ -31,8 +31,8 @@ type Config struct {
 	IsDisabled, RequiresFlagURL bool
 	// IsBundled means that Store is a directory that is moved, copied and deleted with the data of all nodes.
 	IsBundled bool
-	// Format3Directory is the directory store that this node has used before the Setting, if any.
-	Format3Directory string
+	// IsFormat3Directory reports whether any storage node has used the directory store at path before the Setting. It may be nil.
+	IsFormat3Directory func(ctx context.Context, path string) (bool, error)
 	// LastWrite is the last argument of SaveLastWrite before the start of the node.
 	LastWrite     LastWrite
 	SaveLastWrite func(LastWrite) error

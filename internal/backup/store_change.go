@@ -105,7 +105,7 @@ func (c *ClusterStore) prepareChange(ctx context.Context, current Setting, chang
 
 // abandonStore gives next, which still has the former URL, the store at url and a new identity.
 func (c *ClusterStore) abandonStore(next Setting, url string) Setting {
-	if url != next.URL {
+	if url != next.URL && next.URL != "" {
 		next.addUnsealedURL(next.URL)
 	}
 	next.URL, next.StoreIDs = url, []uint64{makeStoreID(c.flags.getTime())}

@@ -14,8 +14,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
-	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 const (
@@ -166,8 +164,10 @@ func (c *StoreCoordinator) initializeSetting(ctx context.Context, node Node) err
 	next := Setting{URL: store.location, Window: cmp.Or(c.flags.InitialWindow, DefaultWindow)}.makeNextEpoch()
 	if c.flags.IsBundled {
 		next.BundledURL = next.URL
-	} else if len(ids) == 0 && c.mayBeFormat3Directory(store, node) {
-		return fmt.Errorf(`--backup-url %s lacks the cluster's backup; mount the store, or start a new backup with "baltradb backup set-store"`, store.location)
+	} else if len(ids) == 0 {
+		if err := c.checkEmptyStore(ctx, store); err != nil {
+			return err
+		}
 	}
 	if next.StoreIDs, err = store.loadStoreIDs(ctx, c.flags.getTime()); err != nil {
 		return err
@@ -177,16 +177,15 @@ func (c *StoreCoordinator) initializeSetting(ctx context.Context, node Node) err
 	return c.replaceSetting(ctx, Setting{}, next)
 }
 
-// mayBeFormat3Directory is true for every directory if this node has recorded none, but has replicas that storage format 3 has uploaded.
-func (c *StoreCoordinator) mayBeFormat3Directory(store *Store, node Node) (hasUploads bool) {
-	if _, isDirectory := store.bucket.(*directoryBucket); !isDirectory || c.flags.Format3Directory != "" {
-		return store.location == c.flags.Format3Directory
+// checkEmptyStore fails if store, which has no identity, may be the mount point of the store of storage format 3.
+func (c *StoreCoordinator) checkEmptyStore(ctx context.Context, store *Store) error {
+	if _, isDirectory := store.bucket.(*directoryBucket); !isDirectory || c.flags.IsFormat3Directory == nil {
+		return nil
 	}
-	visitDatabase := func(_ string, state message.BackupState) {
-		hasUploads = hasUploads || getIdentityTime(state.StoreID) != 0
+	if wasUsed, err := c.flags.IsFormat3Directory(ctx, store.location); wasUsed || err != nil {
+		return errors.Join(fmt.Errorf(`--backup-url %s lacks the cluster's backup; mount the store, or start a new backup with "baltradb backup set-store"`, store.location), err)
 	}
-	err := node.ListBackupWork(keys.ClusterSpan, visitDatabase, func(string, kv.Version) {})
-	return hasUploads || err != nil
+	return nil
 }
 
 // settleEpoch makes the markers of the written stores agree with setting, once per epoch and settlementInterval.

@@ -248,9 +248,11 @@ func TestUpgradedClusterRefusesAnEmptyDirectoryAtThePathOfItsStore(t *testing.T)
 	t.Parallel()
 	f, _ := newSettingFixture(t)
 	directory := t.TempDir()
-	coordinator := &StoreCoordinator{ClusterStore: NewClusterStore(Config{Store: f.openDirectory(directory), Format3Directory: directory}, "first", newSettingSource())}
+	usedDirectory := directory
+	isUsed := func(_ context.Context, path string) (bool, error) { return path == usedDirectory, nil }
+	coordinator := &StoreCoordinator{ClusterStore: NewClusterStore(Config{Store: f.openDirectory(directory), IsFormat3Directory: isUsed}, "first", newSettingSource())}
 	require.ErrorContains(t, coordinator.runStep(t.Context(), f, Setting{}), "lacks the cluster's backup")
-	coordinator.flags.Format3Directory = f.directory
+	usedDirectory = f.directory
 	require.NoError(t, coordinator.runStep(t.Context(), f, Setting{}))
 }
 

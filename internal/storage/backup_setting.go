@@ -3,6 +3,7 @@ package storage
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	"github.com/baltra/baltradb/internal/backup"
@@ -10,12 +11,14 @@ import (
 	"github.com/baltra/baltradb/internal/control"
 )
 
+var getFormat3DirectoryProcedure = control.Procedure[control.None, string]("GetFormat3Directory")
+
 // followBackupSetting replaces the store of the command line by the cluster's.
 func (n *node) followBackupSetting(ctx context.Context, clusterID string) (err error) {
 	flags := n.config.Backup
 	// The operator of a rollback chooses another store to keep the former one unchanged.
 	flags.Logger, flags.RequiresFlagURL = n.logger, n.config.AcceptsOldDisk
-	flags.Format3Directory = n.getRecord().BackupDirectory.Path
+	flags.IsFormat3Directory = n.isFormat3Directory
 	flags.SaveLastWrite = func(last backup.LastWrite) error { return saveLastBackupWrite(n.config.FS, n.engine.Directory, last) }
 	if flags.LastWrite, err = loadLastBackupWrite(n.config.FS, n.engine.Directory); err != nil {
 		n.logger.Warn("cannot check whether the backup store is an outdated copy", "file", lastBackupWriteFileName, "error", err)
@@ -30,7 +33,29 @@ func (n *node) followBackupSetting(ctx context.Context, clusterID string) (err e
 	return err
 }
 
+// isFormat3Directory implements backup.Config.IsFormat3Directory. It fails unless every node of the layout answers.
+func (n *node) isFormat3Directory(ctx context.Context, path string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout)
+	defer cancel()
+	nodeIDs, err := n.controller.ReadLayoutNodeIDs(ctx)
+	for _, nodeID := range nodeIDs {
+		member, isKnown := n.gossip.GetView().FindMember(nodeID)
+		if !isKnown {
+			return false, fmt.Errorf("node %d is down, and may have used that path", nodeID)
+		} else if member.IsReplaced {
+			continue
+		}
+		if usedPath, err := getFormat3DirectoryProcedure.CallNode(ctx, n.endpoint, member.Address, nodeID, control.None{}); err != nil {
+			return false, fmt.Errorf("node %d may have used that path: %w", nodeID, err)
+		} else if usedPath == path {
+			return true, nil
+		}
+	}
+	return path == n.getRecord().BackupDirectory.Path, err
+}
+
 func (n *node) startStoreCoordinator(ctx context.Context) {
+	getFormat3DirectoryProcedure.HandleNode(n.mux, func(context.Context, control.None) (string, error) { return n.getRecord().BackupDirectory.Path, nil })
 	control.CheckStoreProcedure.HandleNode(n.mux, func(ctx context.Context, proposed clusterconfig.Settings) (problem string, _ error) {
 		if err := n.checkBackupStore(ctx, proposed); err != nil {
 			problem = strings.ReplaceAll(err.Error(), "\n", "; ")

@@ -176,7 +176,7 @@ func (n *node) handleAnnouncement(_ context.Context, received control.Announceme
 	n.queryNodes.addNode(received.Node)
 	n.settings.ObserveSettings(received.Settings)
 	return control.AnnouncementReply{
-		DiskVersions: n.diskVersions.exchangeWithQueryNode(received.DiskVersions, n.listWitnessNodes()), Settings: n.settings.GetSettings(),
+		DiskVersions: n.diskVersions.exchangeWithQueryNode(n.id, received.DiskVersions, n.listWitnessNodes()), Settings: n.settings.GetSettings(),
 	}, nil
 }
 

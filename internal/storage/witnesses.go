@@ -342,11 +342,14 @@ func (t *diskVersionTable) handleSave(_ context.Context, versions control.DiskVe
 	return control.None{}, nil
 }
 
-// exchangeWithQueryNode keeps what a query node remembers, and returns the latest versions of those nodes and of members.
-func (t *diskVersionTable) exchangeWithQueryNode(remembered control.DiskVersions, members []membership.Member) control.DiskVersions {
+// exchangeWithQueryNode returns the latest versions of members and of the nodes that a query node remembers. Only a node among
+// members keeps remembered: no node updates its version elsewhere, and an outdated one would confirm an old disk.
+func (t *diskVersionTable) exchangeWithQueryNode(localID kv.NodeID, remembered control.DiskVersions, members []membership.Member) control.DiskVersions {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	maps.Copy(t.relayed, remembered)
+	if slices.ContainsFunc(members, func(member membership.Member) bool { return member.NodeID == localID }) {
+		maps.Copy(t.relayed, remembered)
+	}
 	versions := control.DiskVersions{}
 	nodeIDs := slices.Collect(maps.Keys(remembered))
 	for _, member := range members {

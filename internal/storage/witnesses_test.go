@@ -19,6 +19,7 @@ import (
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/membership"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/placement"
@@ -151,4 +152,15 @@ func TestLogWithoutAnEngineIsRefused(t *testing.T) {
 	config.Registerer = nil
 	require.NoError(t, os.RemoveAll(filepath.Join(config.DataDirectory, storeDirectoryName, "engine")))
 	require.ErrorIs(t, Run(harness.NewContext(t), config), engine.ErrCorrupt)
+}
+
+func TestOnlyAWitnessKeepsRelayedDiskVersions(t *testing.T) {
+	witnesses, version := []membership.Member{{NodeID: 1}}, []byte("version")
+	for localID, expected := range map[kv.NodeID][]byte{1: version, 4: nil} {
+		table := newDiskVersionTable()
+		table.exchangeWithQueryNode(localID, control.DiskVersions{2: version}, witnesses)
+		loaded, err := table.handleLoad(t.Context(), 2)
+		require.NoError(t, err)
+		require.Equal(t, expected, slices.Concat(loaded...), "node %d", localID)
+	}
 }

@@ -92,6 +92,7 @@ An empty answer used to count as consent. restored_volume_votes_without_witness 
 - A peer's *stored* memory of the node confirms nothing. The lagging node of that case remembers exactly the snapshot's version. One flag in the batch header says that the version was observed by the running process.
 - It must have been observed while the node served. Otherwise the lagging node hears the first withheld start, and confirms the second (`TestUnconfirmedDiskWaitsForItsPeers`).
 - A starting node used to save its version with nine nodes, and then kept only three current. The other six would have confirmed any disk of that start, so they are now only asked.
+- A query node that cannot reach the witnesses announces itself to any storage node, which kept the relayed versions without updates. Only a witness keeps them now. This was found by reading, and has a unit test but no reproduction on processes.
 - The first version broke old_copy_overwrites_files. The intact node returned and exposed the old copy, which rejoined under a new ID, and the intact node then waited for the former ID for ever.
   A peer whose address another node has taken is the lost minority, so only a disk that is known to be a copy waits for it.
 
