@@ -29,8 +29,8 @@ Since no fact is ordered against another writer's, splits, merges and leader cha
 | Question | Answer |
 | --- | --- |
 | Is an extent missing? | Its record is written after its object, and before the index or a client relies on it. The collector records a removal before it deletes. |
-| Is a record missing? | Segments have consecutive sequence numbers. A failed write is replaced by the next, whose name covers both numbers. A writer that becomes idle adds an empty segment, and the newest is never merged, so each one with records has a successor. An object in another prefix registers the log. |
-| Is a database missing? | A leader writes a checkpoint of each span that it leads, [when it gains it](bugs/last-segment-of-crashed-node-is-lost.md) and once per seventh of the window. The checkpoints must cover the key space. They also list the databases that are not uploaded yet, so a new store shows what it lacks. |
+| Is a record missing? | Segments have consecutive sequence numbers. A failed write is replaced by the next, whose name covers both numbers. A [length marker](bugs/manifest-tail-is-lost-with-cluster.md) in another prefix counts them. It has replaced an empty segment that idle writers added. |
+| Is a database missing? | A leader writes a checkpoint of each span that it leads, once per seventh of the window. The checkpoints must cover the key space. They also list the databases that are not uploaded yet, so a new store shows what it lacks. |
 | Where is one database? | A segment's name has a 512-bit filter of its keys, and its blocks are sorted. A writer merges 32 segments into one, twice, from its own memory. |
 | When does a log end? | When checkpoints of all of its keys have repeated everything from before the restore window. It is first replaced by an empty segment, so an interrupted deletion is no gap. |
 | How is a gap repaired? | A verification names it in `repairs/`. A checkpoint that was read after that request names it too, and then makes it harmless for its span. That order is causal. |
@@ -67,7 +67,7 @@ An idle database adds no request of its own. It costs one checkpoint record per 
 
 ## Limits
 
-- A store that loses the end of a log, with its empty last segment, looks like an earlier store. A running storage node notices that within 16 s for its uploads and checkpoints. After the loss of the cluster, nothing does.
+- A store that loses a whole log, with its marker, looks like an earlier store. A running storage node notices that within 16 s for its uploads and checkpoints. After the loss of the cluster, nothing does.
 - The scan of all directories remains. It reads the stores of formats 2 and 3, finds history from before an upgrade, and salvages the keys of a gap.
 - Wall time still orders extents with a return to old disks, and deletions with the changes of another cluster. Removing that needs a history number that all nodes of a cluster agree on after a rollback.
 - A forced recovery is recorded by its version, not by the IDs of the databases that it has lost.

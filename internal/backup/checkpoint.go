@@ -14,8 +14,8 @@ import (
 // maxCheckpointBatchSize bounds the records of one segment of a checkpoint.
 const maxCheckpointBatchSize = 4 << 20
 
-// checkpointEpoch is a time in which a node describes each key once for as long as it leads it, however often the key's range splits or
-// merges. Another one starts with each log period, each store identity and each known gap of the manifest.
+// checkpointEpoch is a time in which a node describes each key that it leads once, however often the key's range splits, merges
+// or changes its leader. Another one starts with each log period, each store identity and each known gap of the manifest.
 type checkpointEpoch struct {
 	storeID        uint64
 	endTime        int64
@@ -51,20 +51,9 @@ func (e *checkpointEpoch) listDueSpans(node Node) (due []keys.Span) {
 	return due
 }
 
-// removeUnledSpans makes the node describe a span again when it regains it. The leader in between may crash before it seals its log,
-// and nothing would then show the loss of its last segment.
-func (e *checkpointEpoch) removeUnledSpans(node Node) {
-	all := keys.DatabasesSpan
-	e.writtenSpans = all.Subtract(slices.Concat(all.Subtract(e.writtenSpans), all.Subtract(node.ListLedSpans())))
-}
-
 // writeCheckpoints describes the led databases that the current epoch lacks.
 func (u *Uploader) writeCheckpoints(ctx context.Context, writer *manifest.Writer) error {
 	epoch := u.selectCheckpointEpoch()
-	if len(epoch.writtenSpans) > 0 {
-		epoch.removeUnledSpans(u.node)
-		u.maintenance.checkpointEpoch.Store(epoch.cloneEpoch())
-	}
 	for due := epoch.listDueSpans(u.node); len(due) > 0; {
 		var batch manifest.Batch
 		checkpoint := manifest.Checkpoint{WindowStart: u.config.getWindowStart(), RepairedGapIDs: epoch.repairedGapIDs}
@@ -92,9 +81,7 @@ func (u *Uploader) writeCheckpoints(ctx context.Context, writer *manifest.Writer
 			return err
 		}
 		epoch.writtenSpans = slices.Concat(epoch.writtenSpans, checkpoint.Spans)
-		if err := writer.SealLog(ctx); err != nil {
-			return err
-		} else if err := writer.MergeSegments(ctx); err != nil {
+		if err := writer.MergeSegments(ctx); err != nil {
 			return err
 		}
 		u.maintenance.checkpointEpoch.Store(epoch.cloneEpoch())

@@ -216,7 +216,7 @@ func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObj
 			delete(byObject, id)
 		}
 	}
-	if err := c.config.Store.recordAndSeal(ctx, c.manifestWriter, unindexedRecords); err != nil {
+	if err := c.config.Store.recordAndMerge(ctx, c.manifestWriter, unindexedRecords); err != nil {
 		return nil, err
 	} else if err := c.copyNeededExtents(ctx, byObject); err != nil {
 		return nil, err
@@ -244,7 +244,7 @@ func (c *Collector) deleteObjects(ctx context.Context, byObject map[message.Obje
 			records = append(records, record)
 		}
 	}
-	err := c.config.Store.recordAndSeal(ctx, c.manifestWriter, records)
+	err := c.config.Store.recordAndMerge(ctx, c.manifestWriter, records)
 	for id := range byObject {
 		if err == nil {
 			err = ignoreMissingObject(c.config.Store.deleteKey(ctx, c.config.Store.makeObjectKey(id)))
@@ -379,7 +379,7 @@ func (c *Collector) copyNeededExtents(ctx context.Context, byObject map[message.
 	if err := archive.commit(); err != nil {
 		return err
 	}
-	return c.config.Store.recordAndSeal(ctx, c.manifestWriter, records)
+	return c.config.Store.recordAndMerge(ctx, c.manifestWriter, records)
 }
 
 // copyExtents reads extents, which are in one object and in its order, with one request.

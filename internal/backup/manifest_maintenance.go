@@ -10,12 +10,8 @@ import (
 	"github.com/baltra/baltradb/internal/backup/manifest"
 )
 
-const (
-	// A node seals its log after idleRoundCount rounds without an upload, so a busy one never does.
-	idleRoundCount = 2
-	// Every inspectionRoundCount rounds, it looks for its newest segments and for requested repairs.
-	inspectionRoundCount = 4
-)
+// Every inspectionRoundCount rounds, a node looks for its newest segments and for requested repairs.
+const inspectionRoundCount = 4
 
 // manifestMaintenance is the state of the work on the manifest that no upload waits for.
 type manifestMaintenance struct {
@@ -82,14 +78,9 @@ func (u *Uploader) maintainManifest(ctx context.Context) {
 			return nil
 		})
 	})
-	var roundCount, lastUploadRound, objectCount int64
+	var roundCount int
 	serveRequests(ctx, u, u.maintenance.logRounds, func(struct{}) (err error) {
 		roundCount++
-		if current := u.objectCount.Load(); current != objectCount {
-			lastUploadRound, objectCount = roundCount, current
-		} else if roundCount >= lastUploadRound+idleRoundCount {
-			err = uploadWriter.SealLog(ctx)
-		}
 		if roundCount%inspectionRoundCount == 0 {
 			err = errors.Join(err, u.inspectManifest(ctx, uploadWriter, checkpointWriter))
 		}

@@ -135,8 +135,8 @@ func (c *Config) recordDeletion(ctx context.Context, storeID uint64, database da
 	return c.getManifestWriter().AppendBatch(ctx, storeID, batch)
 }
 
-// recordAndSeal serves a writer that appends rarely, and has no background maintenance.
-func (s *Store) recordAndSeal(ctx context.Context, writer *manifest.Writer, records []message.ManifestRecord) error {
+// recordAndMerge serves a writer that appends rarely, and has no background maintenance.
+func (s *Store) recordAndMerge(ctx context.Context, writer *manifest.Writer, records []message.ManifestRecord) error {
 	if len(records) == 0 {
 		return nil
 	}
@@ -146,8 +146,6 @@ func (s *Store) recordAndSeal(ctx context.Context, writer *manifest.Writer, reco
 	if err != nil {
 		return err
 	} else if err := writer.AppendBatch(ctx, slices.Max(storeIDs), batch); err != nil {
-		return err
-	} else if err := writer.SealLog(ctx); err != nil {
 		return err
 	}
 	return writer.MergeSegments(ctx)

@@ -83,7 +83,6 @@ func TestRestoreIsWholeOrReportsAnyMissingObject(t *testing.T) {
 	require.NoError(t, f.newService().DeleteDatabase(t.Context(), "deleted"))
 	f.waitUntilUploaded()
 	f.stopUploader()
-	require.NoError(t, f.uploader.Load().config.getManifestWriter().SealLog(t.Context()))
 
 	for _, part := range append(slices.Collect(maps.Keys(f.listObjects(""))), "delet", "/manifest", "/manifests/", "/recent/") {
 		returnObjects := f.hideObjects(part)

@@ -120,7 +120,7 @@ func (r *restoreRun) importSnapshots(ctx context.Context, database *storedDataba
 	if err := archive.commit(); err != nil {
 		return nil, err
 	}
-	return lostIDs, r.Target.Store.recordAndSeal(ctx, r.importConfig.getManifestWriter(), records)
+	return lostIDs, r.Target.Store.recordAndMerge(ctx, r.importConfig.getManifestWriter(), records)
 }
 
 func (r ClusterRestore) copyChain(ctx context.Context, chain []message.Extent, target position, writer *extentWriter) (err error) {

@@ -262,7 +262,7 @@ func (v *verification) requestRepairs(ctx context.Context) {
 	}
 	err := writes.Wait()
 	if err == nil {
-		err = v.store.recordAndSeal(ctx, Config{Store: v.store}.applyDefaults().newManifestWriter(v.hashKey, removalLogPeriodCount), v.damageRecords)
+		err = v.store.recordAndMerge(ctx, Config{Store: v.store}.applyDefaults().newManifestWriter(v.hashKey, removalLogPeriodCount), v.damageRecords)
 	}
 	if err != nil {
 		v.repairError = cmp.Or(v.repairError, fmt.Errorf("request the repair of the backup: %w", err))

@@ -123,7 +123,6 @@ func TestClusterRepairsAStoreThatHasLostItsNewestObjects(t *testing.T) {
 	database.uploadRow(0)
 	earlierObjects := f.listObjects("")
 	lostKey := database.uploadRow(1)
-	require.NoError(t, f.uploader.Load().config.getManifestWriter().SealLog(t.Context()))
 	f.hideObjects(lostKey)
 	for key := range f.listObjects("/manifests/") {
 		if _, isEarlier := earlierObjects[key]; !isEarlier {

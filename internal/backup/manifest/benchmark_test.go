@@ -54,7 +54,7 @@ func BenchmarkLookupInAWeekOf80Nodes(b *testing.B) {
 		copied, isSegment := parseSegmentName(path.Base(key), 0)
 		for day := 1; isSegment && day < dayCount; day++ {
 			copied.log.nonce++
-			bucket.objects[copied.makeKey()], bucket.objects[registrationPrefix+copied.log.String()] = data, nil
+			bucket.objects[copied.makeKey()], bucket.objects[copied.log.makeMarkerKey(0)] = data, nil
 		}
 	}
 	bucket.latency = 30 * time.Millisecond

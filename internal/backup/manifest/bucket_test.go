@@ -114,7 +114,6 @@ func (b *memoryBucket) writeCheckpoint(t testing.TB, checkpoint Checkpoint, name
 	writer, batch := b.newWriter(), makeBatch(names...)
 	batch.Checkpoints = []Checkpoint{checkpoint}
 	require.NoError(t, writer.AppendBatch(t.Context(), testStoreID, batch))
-	require.NoError(t, writer.SealLog(t.Context()))
 }
 
 func (b *memoryBucket) openReader(t testing.TB, span keys.Span) *Reader {

@@ -23,7 +23,10 @@ func DeleteObsoleteLogs(ctx context.Context, bucket Bucket, storeIDs []uint64, s
 		for _, listed := range segments {
 			filter.addFilter(listed.filter)
 		}
-		if _, orphanIndexes := orderSegments(segments); len(orphanIndexes) > 0 {
+		lengths, err := listLengths(ctx, bucket, log.String())
+		if err != nil {
+			return nil, err
+		} else if ordered, orphanIndexes := orderSegments(segments); len(orphanIndexes) > 0 || findLostTail(log, lengths, ordered) != nil {
 			filter = makeFilter(keys.DatabasesSpan)
 		}
 		spans[log] = filter.intersectSpan(keys.DatabasesSpan)
@@ -63,7 +66,12 @@ func deleteLog(ctx context.Context, bucket Bucket, log logID, segments []segment
 	} else if err := bucket.WriteObject(ctx, emptyKey, data); err != nil {
 		return err
 	}
-	obsoleteKeys := []string{registrationPrefix + log.String()}
+	var obsoleteKeys []string
+	prefix := markerPrefix + log.String()
+	err = bucket.ListKeys(ctx, prefix, false, func(name string, _ int64) { obsoleteKeys = append(obsoleteKeys, prefix+name) })
+	if err != nil {
+		return err
+	}
 	for _, listed := range segments {
 		if key := listed.makeKey(); key != emptyKey {
 			obsoleteKeys = append(obsoleteKeys, key)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -13,7 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 )
 
-// maxSequence is the last sequence number of a segment that replaces a whole log, and of the gap of a log without segments.
+// maxSequence is the last sequence number of a segment that replaces a whole log.
 const maxSequence = math.MaxUint32
 
 // Reader is a listing of the manifest. It has every record that was durable when OpenReader was called.
@@ -34,13 +35,10 @@ type loss struct {
 
 // OpenReader lists the logs of storeIDs, and keeps the segments that may have keys in spans. Writers may be running.
 func OpenReader(ctx context.Context, bucket Bucket, storeIDs []uint64, spans ...keys.Span) (*Reader, error) {
-	// Each log that is registered now has a segment in the later listing, unless it expires.
-	unlisted := map[logID]bool{}
-	err := bucket.ListKeys(ctx, registrationPrefix, false, func(name string, _ int64) {
-		if log, _, isValid := cutLogID(name); isValid && slices.Contains(storeIDs, log.storeID) {
-			unlisted[log] = true
-		}
-	})
+	// The later listing has the segments that these markers count, unless their log expires.
+	lengths, err := listLengths(ctx, bucket, "")
+	unlisted := maps.Clone(lengths)
+	maps.DeleteFunc(unlisted, func(log logID, length uint64) bool { return length == 0 || !slices.Contains(storeIDs, log.storeID) })
 	var shardNames []string
 	if err == nil {
 		err = bucket.ListKeys(ctx, segmentPrefix, true, func(name string, _ int64) { shardNames = append(shardNames, name) })
@@ -51,7 +49,7 @@ func OpenReader(ctx context.Context, bucket Bucket, storeIDs []uint64, spans ...
 	var mutex sync.Mutex
 	reader, filter := &Reader{bucket: bucket}, makeFilter(spans...)
 	addLog := func(ctx context.Context, log logID, listed []segment) error {
-		segments, losses, err := checkLog(ctx, bucket, log, listed)
+		segments, losses, err := checkLog(ctx, bucket, log, lengths, listed)
 		mutex.Lock()
 		defer mutex.Unlock()
 		delete(unlisted, log)
@@ -133,23 +131,43 @@ func orderSegments(listed []segment) (ordered []segment, orphanIndexes []int) {
 	return ordered, orphanIndexes
 }
 
+// findLostTail takes the result of orderSegments, and lengths that were listed earlier.
+func findLostTail(log logID, lengths map[logID]uint64, segments []segment) []loss {
+	var listedLength uint64
+	if len(segments) > 0 {
+		listedLength = segments[len(segments)-1].lastSequence + 1
+	}
+	markedLength, hasMarker := lengths[log]
+	if markedLength > listedLength {
+		return []loss{makeSegmentLoss(log, markedLength-1, makeFilter(keys.DatabasesSpan))}
+	} else if hasMarker || listedLength == 0 || listedLength > maxSequence {
+		return nil
+	}
+	description := fmt.Sprintf("the manifest marker %s%v.* is missing, and the last segments of its log may be", markerPrefix, log)
+	return []loss{{gapID: makeGapID(log, listedLength) + ".marker", description: description, filter: makeFilter(keys.DatabasesSpan)}}
+}
+
+func makeSegmentLoss(log logID, lastSequence uint64, filter keyFilter) loss {
+	description := fmt.Sprintf("the manifest segment %s%08x.* is missing", log.makeSegmentPrefix(), lastSequence)
+	return loss{gapID: makeGapID(log, lastSequence), description: description, filter: filter}
+}
+
 // checkLog returns the current segments of a log, and those that it lacks.
-func checkLog(ctx context.Context, bucket Bucket, log logID, listed []segment) (_ []segment, losses []loss, err error) {
+func checkLog(ctx context.Context, bucket Bucket, log logID, lengths map[logID]uint64, listed []segment) (_ []segment, losses []loss, err error) {
 	segments, orphanIndexes := orderSegments(listed)
-	if len(segments) > 0 && len(orphanIndexes) == 0 {
+	if len(orphanIndexes) == 0 && findLostTail(log, lengths, segments) == nil {
 		return segments, nil, nil
 	}
-	// A listing can miss both the inputs and the output of a concurrent merge. The next one has the output.
-	if listed, err = listLog(ctx, bucket, log); err != nil {
+	// A listing can miss both an object and its concurrent replacement. The next one has the replacement.
+	if lengths, err = listLengths(ctx, bucket, log.String()); err != nil {
+		return nil, nil, err
+	} else if listed, err = listLog(ctx, bucket, log); err != nil {
 		return nil, nil, err
 	} else if len(listed) == 0 {
-		err = bucket.ListKeys(ctx, registrationPrefix+log.String(), false, func(string, int64) {
-			description := fmt.Sprintf("every manifest segment %s* is missing", log.makeSegmentPrefix())
-			losses = []loss{{gapID: makeGapID(log, maxSequence), description: description, filter: makeFilter(keys.DatabasesSpan)}}
-		})
-		return nil, losses, err
+		return nil, findLostTail(log, lengths, nil), nil
 	}
 	segments, orphanIndexes = orderSegments(append(segments, listed...))
+	losses = findLostTail(log, lengths, segments)
 	for _, index := range orphanIndexes {
 		orphan, filter := openedSegment{segment: segments[index], bucket: bucket}, makeFilter(keys.DatabasesSpan)
 		if err := orphan.loadFooter(ctx); err == nil {
@@ -157,8 +175,7 @@ func checkLog(ctx context.Context, bucket Bucket, log logID, listed []segment) (
 		} else if !isDamage(err) {
 			return nil, nil, err
 		}
-		description := fmt.Sprintf("the manifest segment %s%08x.* is missing", log.makeSegmentPrefix(), orphan.firstSequence-1)
-		losses = append(losses, loss{gapID: makeGapID(log, orphan.firstSequence-1), description: description, filter: filter})
+		losses = append(losses, makeSegmentLoss(log, orphan.firstSequence-1, filter))
 	}
 	return segments, losses, nil
 }

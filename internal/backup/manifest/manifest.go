@@ -7,7 +7,7 @@
 // The keys in a Bucket:
 //
 //	manifests/SHARD/LOG.LAST.FIRST.TIME.CHECKPOINTS.FILTER   a segment
-//	manifest-logs/LOG                                        a log exists, even if all of its segments are lost
+//	manifest-logs/LOG.LENGTH                                 a length marker, which shows the loss of the newest segments
 package manifest
 
 import (
@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	segmentPrefix, registrationPrefix = "manifests/", "manifest-logs/"
+	segmentPrefix, markerPrefix = "manifests/", "manifest-logs/"
 	// ShardCount is the number of prefixes that are listed concurrently, and that expire separately.
 	ShardCount = 64
 	// maxConcurrentRequestCount bounds the requests of one call.

@@ -38,7 +38,6 @@ func TestAnyDamagedObjectIsHarmlessOrReported(t *testing.T) {
 	bucket.writeCheckpoint(t, fullCheckpoint, names[0])
 	writer := bucket.newWriter()
 	appendEachName(t, writer, names[1:])
-	require.NoError(t, writer.SealLog(t.Context()))
 	values, gaps := bucket.readSpan(t, keys.DatabasesSpan)
 	require.Equal(t, names, values)
 	require.Empty(t, gaps)
@@ -106,7 +105,24 @@ func TestWriterFindsItsLostTail(t *testing.T) {
 	require.Empty(t, gaps, "the log has never had this key")
 }
 
-func TestRotationSealsALog(t *testing.T) {
+func TestLossOfTheNewestObjectsIsReported(t *testing.T) {
+	for _, lostPrefix := range []string{segmentPrefix, ""} {
+		bucket := newMemoryBucket()
+		bucket.writeCheckpoint(t, fullCheckpoint)
+		writer := bucket.newWriter()
+		appendEachName(t, writer, []string{"blog"})
+		earlierObjects := maps.Clone(bucket.objects)
+		appendEachName(t, writer, []string{"shop", "wiki"})
+		maps.DeleteFunc(bucket.objects, func(key string, _ []byte) bool {
+			_, isEarlier := earlierObjects[key]
+			return !isEarlier && strings.HasPrefix(key, lostPrefix)
+		})
+		_, gaps := bucket.readSpan(t, makeNameSpan("shop"))
+		require.Len(t, gaps, 1, "lostPrefix is %q", lostPrefix)
+	}
+}
+
+func TestLostTailOfARotatedLogIsReported(t *testing.T) {
 	bucket := newMemoryBucket()
 	bucket.writeCheckpoint(t, fullCheckpoint)
 	writer := bucket.newWriter()

@@ -47,7 +47,6 @@ type appendRequest struct {
 type openLog struct {
 	id           logID
 	rotationTime int64
-	isRegistered bool
 	filter       keyFilter
 	// The writes of the sequence numbers in [durableCount, attemptCount) have failed, but may have taken effect. The next segment replaces them.
 	durableCount, attemptCount uint64
@@ -58,8 +57,6 @@ type openLog struct {
 
 // getLastSegment requires durableCount > 0.
 func (l *openLog) getLastSegment() *segment { return &l.unmerged[len(l.unmerged)-1].segment }
-
-func (l *openLog) isSealed() bool { return l.getLastSegment().filter == keyFilter{} }
 
 type writtenSegment struct {
 	segment
@@ -93,10 +90,7 @@ func (w *Writer) AppendBatch(ctx context.Context, storeID uint64, batch Batch) e
 		for _, other := range requests {
 			shared.addBatch(other.batch)
 		}
-		log, err := w.selectLog(ctx, storeID)
-		if err == nil {
-			err = w.appendSegment(ctx, log, shared)
-		}
+		err := w.appendSegment(ctx, w.selectLog(storeID), shared)
 		for _, other := range requests {
 			other.result <- err
 		}
@@ -116,21 +110,16 @@ func (w *Writer) takeRequests(isSelected func(*appendRequest) bool) (taken []*ap
 	return taken
 }
 
-// selectLog requires appendSlot. It seals a log before it starts the next.
-func (w *Writer) selectLog(ctx context.Context, storeID uint64) (*openLog, error) {
+// selectLog requires appendSlot.
+func (w *Writer) selectLog(storeID uint64) *openLog {
 	if w.log != nil && w.log.id.storeID == storeID && w.config.GetTime() < w.log.rotationTime {
-		return w.log, nil
-	}
-	if log, state := w.copyCurrentLog(); log != nil && state.id.storeID == storeID && !state.isSealed() {
-		if err := w.appendSegment(ctx, log, Batch{}); err != nil {
-			return nil, err
-		}
+		return w.log
 	}
 	rotationTime, expiryTime := w.config.ScheduleLog()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.log = &openLog{id: logID{nonce: w.config.GenerateNonce(), storeID: storeID, expiryTime: expiryTime}, rotationTime: rotationTime}
-	return w.log, nil
+	return w.log
 }
 
 // copyCurrentLog returns nil unless the last log has a segment, and is too new to be deleted.
@@ -145,16 +134,25 @@ func (w *Writer) copyCurrentLog() (log *openLog, state openLog) {
 
 // appendSegment requires appendSlot.
 func (w *Writer) appendSegment(ctx context.Context, log *openLog, batch Batch) error {
+	bucket := w.config.Bucket
+	if log.attemptCount == 0 {
+		if err := bucket.WriteObject(ctx, log.id.makeMarkerKey(0), nil); err != nil {
+			return err
+		}
+	}
 	written, err := w.writeSegment(ctx, log, log.durableCount, log.attemptCount, batch)
-	// A registration that preceded the first segment would look like a loss after a crash.
-	if err == nil && !log.isRegistered {
-		err = w.config.Bucket.WriteObject(ctx, registrationPrefix+log.id.String(), nil)
+	if err == nil {
+		err = bucket.WriteObject(ctx, log.id.makeMarkerKey(log.attemptCount+1), nil)
+	}
+	if err == nil {
+		// Readers take the highest length, and a remaining marker expires with its log.
+		_ = bucket.DeleteObject(ctx, log.id.makeMarkerKey(log.durableCount))
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	log.attemptCount++
 	if err == nil {
-		log.durableCount, log.isRegistered, log.unmerged = log.attemptCount, true, append(log.unmerged, written)
+		log.durableCount, log.unmerged = log.attemptCount, append(log.unmerged, written)
 	}
 	return err
 }
@@ -178,22 +176,7 @@ func (w *Writer) writeSegment(ctx context.Context, log *openLog, firstSequence, 
 	return writtenSegment{segment: written, data: data, recordSize: batch.MeasureRecords()}, err
 }
 
-// SealLog appends an empty segment unless the last one is empty. Only a later segment shows that one is missing.
-func (w *Writer) SealLog(ctx context.Context) error {
-	select {
-	case w.appendSlot <- struct{}{}:
-		defer func() { <-w.appendSlot }()
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-	log, state := w.copyCurrentLog()
-	if log == nil || state.isSealed() {
-		return nil
-	}
-	return w.appendSegment(ctx, log, Batch{})
-}
-
-// FindLostTail returns the ID of a gap if the store of storeID has lost the newest segment, and then appends one that shows the gap to readers.
+// FindLostTail returns the ID of a gap if the store of storeID has lost the newest segment, and then appends one whose footer bounds the keys of the gap.
 func (w *Writer) FindLostTail(ctx context.Context, storeID uint64) (gapID string, _ error) {
 	log, state := w.copyCurrentLog()
 	if log == nil || state.id.storeID != storeID {
@@ -216,7 +199,7 @@ func (w *Writer) MergeSegments(ctx context.Context) error {
 	if log == nil {
 		return nil
 	}
-	// The newest segment stays, since it shows the loss of the merged one.
+	// The newest segment stays, for FindLostTail.
 	state.unmerged = state.unmerged[:len(state.unmerged)-1]
 	recordSize := 0
 	for _, written := range state.unmerged {

@@ -1,4 +1,4 @@
-"""Promise (CHANGELOG.md): `backup restore` names a missing object and exits with 1. docs/backup.md states this limit of the manifest.
+"""Promise (CHANGELOG.md): `backup restore` names a missing object and exits with 1.
 
 The cluster is lost directly after an acknowledged snapshot. The store has every extent, but lacks the manifest segment of the last upload.
 CONTROL=1 keeps that segment.
