@@ -54,9 +54,9 @@ type Writer interface {
 
 // Locks are those that a statement controls.
 type Locks interface {
-	// WaitForAccess waits until no other transaction has an exclusive RecordLock in spans, and verifies the schema version.
-	// It keeps no lock, and takes one round trip if the database has no such lock. hasFoundMigration is set if it had one, in any span.
-	WaitForAccess(ctx context.Context, spans []keys.Span) (hasFoundMigration bool, err error)
+	// FindMigration reports whether another transaction has an exclusive RecordLock in spans, and verifies the schema version. If shouldWait
+	// is set, it then waits until none has. It keeps no lock, and takes one round trip if it finds none.
+	FindMigration(ctx context.Context, spans []keys.Span, shouldWait bool) (hasFoundMigration bool, err error)
 	// LocksReads reports whether plain reads take locks now.
 	LocksReads() bool
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait

@@ -7,15 +7,15 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// WaitForAccess implements kv.Txn.
-func (t *txn) WaitForAccess(ctx context.Context, spans []keys.Span) (hasFoundMigration bool, err error) {
+// FindMigration implements kv.Txn.
+func (t *txn) FindMigration(ctx context.Context, spans []keys.Span, shouldWait bool) (hasFoundMigration bool, err error) {
 	err = t.retryRouting(ctx, func() error {
-		err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{WaitsForMigration: true}, Snapshot: t.snapshot}, new(message.Response))
+		err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{MigrationSpans: spans}, Snapshot: t.snapshot}, new(message.Response))
 		if !hasStatus(err, message.StatusReadersExcluded) {
 			return err
 		}
 		hasFoundMigration = true
-		if len(spans) == 0 {
+		if !shouldWait {
 			return nil
 		}
 		locker := t.makeEmptyLocker()

@@ -156,6 +156,18 @@ func TestReadDescribedBeforeMigrationKeepsItsType(t *testing.T) {
 	client.exchange(makeQuery("EXECUTE s('2024-01-01 10:00')"), "T D:1 C:SELECT_1 Z:I")
 }
 
+func TestExecutedStatementDoesNotChangeItsTypes(t *testing.T) {
+	for name, expected := range map[string]string{"s": "2 D:1 C:SELECT_1 Z:I", "": "E:0A000 Z:I"} {
+		client, other := openItems(t)
+		other.Run("CREATE TABLE event (day date); INSERT INTO event VALUES ('2024-01-01')")
+		execute := messages{&pgproto3.Bind{PreparedStatement: name, Parameters: [][]byte{[]byte("2024-01-01 10:00")}}, &pgproto3.Execute{}, &pgproto3.Sync{}}
+		other.Run("BEGIN; ALTER TABLE item ALTER n TYPE float8")
+		client.exchange(append(messages{&pgproto3.Parse{Name: name, Query: "SELECT count(*) FROM event WHERE day = $1"}}, execute...), "1 2 D:1 C:SELECT_1 Z:I")
+		other.Run("ALTER TABLE event ALTER day TYPE timestamp; COMMIT")
+		client.exchange(execute, expected)
+	}
+}
+
 func TestPipelineNeverReinterpretsBinaryArgument(t *testing.T) {
 	client, other := openItems(t)
 	execute := messages{
@@ -163,6 +175,6 @@ func TestPipelineNeverReinterpretsBinaryArgument(t *testing.T) {
 	}
 	client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "UPDATE item SET n = $1"}}, execute...), "1 2 C:UPDATE_1 Z:I")
 	other.Run("ALTER TABLE item ALTER n TYPE float8")
-	client.exchange(append(messages{&pgproto3.Parse{Query: "UPDATE item SET n = 7"}, &pgproto3.Bind{}, &pgproto3.Execute{}}, execute...), "1 2 C:UPDATE_1 E:0A000 Z:I")
+	client.exchange(append(messages{&pgproto3.Parse{Query: "UPDATE item SET n = 7"}, &pgproto3.Bind{}, &pgproto3.Execute{}}, execute...), "1 2 C:UPDATE_1 2 C:UPDATE_1 Z:I")
 	client.exchange(makeQuery("SELECT n FROM item"), "T D:7 C:SELECT_1 Z:I")
 }

@@ -16,12 +16,27 @@ Otherwise a text argument takes the new type, and a binary one gets the `0A000` 
 
 **Tests.** `TestTypeInferredDuringMigrationDoesNotRoundArgument`, `TestReadDescribedBeforeMigrationKeepsItsType`, `TestPipelineNeverReinterpretsBinaryArgument`.
 
+## The types of an executed statement still changed
+
+**Found by** a reviewer (a model), who read the fix above. It had three gaps.
+
+- A read that was executed but not described stayed unverified, so a later migration changed the type of its text arguments.
+- An execution with NULL replaced a type that was not final yet. The next binary argument of that pipeline was read as the new type, and a `bigint` of 7 was stored as 3.5e-323.
+- A description during the migration of an unrelated table stayed unverified.
+
+**Cause.** Three special cases inferred whether a type was right and final: a written row, the state of the retry scope, and any lock on the catalog.
+
+| Option | Outcome |
+| --- | --- |
+| Keep the first types, without verification | Rejected: a read during a migration would round its arguments again. |
+| Home reports open migrations in every response | Not built. It needs no round trip, but every path that answers without home would have to carry the report. |
+| **The first execution of a named statement makes the same check as a description** | Chosen. It costs one round trip per statement and connection, unless the client describes the statement or declares all its types. |
+
+**Fix.** A statement has two lists, and each is set once. `clientTypes` are those that the client has seen, and decide how a binary argument is decoded. `verifiedTypes` are the first that were inferred while the statement's own tables
+and functions had no open migration. Until it has those, each execution repeats the check. An unnamed statement that is bound again after its types have changed gets `0A000`, because checking each one would double the round trips of most drivers.
+
+**Tests.** `TestExecutedStatementDoesNotChangeItsTypes`, and in test/bugs/clients `undescribed_read_changes_parameter_type` and `binary_argument_after_null_changes_type`.
+
 ## Open
 
-A statement that ran before the migration with unverified types reads a text argument as the new type, where PostgreSQL keeps the old one (test/bugs/clients/undescribed_read_changes_parameter_type).
-A flag in each storage response that reports an open migration would verify every execution without a round trip.
-
 A read that is described during a migration from `integer` to `bigint` reports `integer`, so asyncpg refuses larger values until it prepares the statement again.
-
-A reviewer (a model) found two more forms by reading the fix. An execution with NULL replaces a type that is not final yet, so the next binary argument of that pipeline is read as the new type
-(the expected failure test/bugs/clients/binary_argument_after_null_changes_type, which 808e25a9 passes). A description during an unrelated table's migration also stays unverified; that form was not run.

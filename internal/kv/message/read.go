@@ -1,6 +1,7 @@
 package message
 
 import (
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -14,8 +15,8 @@ type Read struct {
 	PrefetchHints []kv.PrefetchHint
 	// WaitsForAccess asks for StatusReadersExcluded while any lock excludes readers.
 	WaitsForAccess bool
-	// WaitsForMigration asks for StatusReadersExcluded while another transaction holds a catalog record exclusively.
-	WaitsForMigration bool
+	// MigrationSpans asks for StatusReadersExcluded while another transaction holds one of these catalog records exclusively.
+	MigrationSpans []keys.Span
 	// WaitsForResolution is set if locks imply that any intent in the way belongs to a commit that has ended.
 	WaitsForResolution bool
 	// SeenAt, unless it is zero, omits each key of a point read that was written later.
@@ -50,7 +51,7 @@ func (b *Read) codeFields(c *coder) {
 	codeBool(c, 11, &b.IsProjected)
 	codeBool(c, 12, &b.WaitsForResolution)
 	codeBytes(c, 13, &b.KeyPredicate)
-	codeBool(c, 14, &b.WaitsForMigration)
+	codeSpans(c, 15, &b.MigrationSpans)
 }
 
 // CheckConditions verifies the conditions of a statement before its transaction commits. At home it returns a

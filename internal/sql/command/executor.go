@@ -263,7 +263,7 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 	}
 	parameters, err := p.DecodeArguments(&e.environment.Settings, compiled.ParameterTypes)
 	if p.Prepared != nil && node == p.Statement.Node {
-		err = cmp.Or(p.Prepared.CheckColumns(compiled.Columns), err)
+		err = cmp.Or(p.Prepared.CheckColumns(compiled.Columns, p.IsFirstUse), err)
 	}
 	if err != nil {
 		return err

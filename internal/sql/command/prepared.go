@@ -1,8 +1,6 @@
 package command
 
 import (
-	"slices"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -98,12 +96,14 @@ func (e *Executor) resolveParameterTypes(source *compiler.Statement, declared co
 func (e *Executor) planPrepared(p *portal.Portal, prepared *portal.Prepared, source *compiler.Statement, node *pg.Node,
 	arguments []compiler.Argument,
 ) (*exec.Statement, compiler.Signature, error) {
-	prepared.ForgetExecution()
 	compiled, err := e.planQuery(p, source, node, prepared.Signature)
+	if err == nil && prepared.NeedsVerification() {
+		err = e.verifyDescription(prepared, source, compiled, compiled.ParameterTypes, false)
+	}
 	if err != nil {
 		return nil, prepared.Signature, err
 	}
-	signature, err := prepared.GetSignature(compiled.ParameterTypes, arguments)
+	signature, err := prepared.GetSignature(compiled.ParameterTypes, arguments, p.IsFirstUse)
 	if err == nil && signature != prepared.Signature {
 		compiled, err = e.planQuery(p, source, node, signature)
 	}
@@ -163,12 +163,9 @@ func (e *Executor) Bind(portalName, statementName string, arguments []compiler.A
 			`bind message supplies %d parameters, but prepared statement "%s" requires %d`,
 			len(arguments), statementName, prepared.ParameterCount)
 	}
-	if !e.Runner.RetainsPortals() {
-		prepared.FixDescription()
-	}
 	return e.Portals.AddPortal(portalName, e.AllocatePortal(portalName, portal.Binding{
 		Binding:  compiler.Binding{Statement: source, Signature: prepared.Signature, Arguments: arguments},
-		Prepared: prepared, Formats: formats,
+		Prepared: prepared, Formats: formats, IsFirstUse: prepared.IsUnused(),
 	}))
 }
 
@@ -189,7 +186,7 @@ func (e *Executor) resolvePreparedTypes(prepared *portal.Prepared, source *compi
 	if err != nil {
 		return nil, "", err
 	}
-	signature, err := prepared.GetSignature(parameterTypes, arguments)
+	signature, err := prepared.GetSignature(parameterTypes, arguments, false)
 	if err == nil && signature != prepared.Signature {
 		parameterTypes, err = e.resolveParameterTypes(source, signature)
 	}
@@ -200,9 +197,6 @@ func (e *Executor) resolvePreparedTypes(prepared *portal.Prepared, source *compi
 func (e *Executor) describePrepared(described *portal.Prepared, source *compiler.Statement,
 	arguments []compiler.Argument,
 ) (_ []*types.Type, result output.Result, _ error) {
-	if !e.Runner.RetainsPortals() {
-		described.FixDescription()
-	}
 	parameterTypes, signature, err := e.resolvePreparedTypes(described, source, arguments)
 	if err != nil {
 		return nil, result, err
@@ -211,24 +205,34 @@ func (e *Executor) describePrepared(described *portal.Prepared, source *compiler
 	if err != nil {
 		return nil, result, err
 	}
-	areParametersVerified, err := e.waitForMigrations(compiled)
-	if err != nil {
+	if err := described.CheckColumns(result.Columns, false); err != nil {
 		return nil, result, err
 	}
-	if err := described.CheckColumns(result.Columns); err != nil {
+	var inferredTypes []*types.Type
+	if signature == described.Signature {
+		inferredTypes = parameterTypes
+	}
+	if err := e.verifyDescription(described, source, compiled, inferredTypes, true); err != nil {
 		return nil, result, err
 	}
-	if err := e.checkDescription(source); err != nil {
-		return nil, result, err
-	}
-	described.RecordDescription(parameterTypes, result.Columns, areParametersVerified)
+	described.RecordDescription(parameterTypes, result.Columns)
 	return parameterTypes, result, nil
 }
 
-// checkDescription verifies the catalog under which source has been described.
-func (e *Executor) checkDescription(source *compiler.Statement) error {
-	if err := e.Runner.Verifier.CheckLatestSchema(); !source.IsUnlock() || !e.Runner.Verifier.IsRefusalHarmless(err) {
+// verifyDescription verifies the catalog under which source has been planned. Unless a table of compiled has an open migration, it
+// fixes inferredTypes, which may be nil, as the parameter types of prepared.
+func (e *Executor) verifyDescription(prepared *portal.Prepared, source *compiler.Statement, compiled *exec.Statement,
+	inferredTypes []*types.Type, canWait bool,
+) error {
+	isVerified, err := e.checkMigrations(compiled, canWait)
+	if err != nil {
 		return err
+	}
+	if err := e.Runner.Verifier.CheckLatestSchema(); err != nil && (!source.IsUnlock() || !e.Runner.Verifier.IsRefusalHarmless(err)) {
+		return err
+	}
+	if isVerified {
+		prepared.RecordVerifiedTypes(inferredTypes)
 	}
 	return nil
 }
@@ -281,23 +285,25 @@ func (e *Executor) describeStatement(source *compiler.Statement, declared compil
 	return output.Result{ReturnsRows: compiled.ReturnsRows, Columns: compiled.Columns}, compiled, nil
 }
 
-// waitForMigrations waits for the open transactions that alter the tables of a write, as PostgreSQL's Parse does. A read is
-// ordered before them. areParametersVerified is as for portal.Prepared.
-func (e *Executor) waitForMigrations(compiled *exec.Statement) (areParametersVerified bool, _ error) {
+// checkMigrations reports whether no open transaction alters the tables or functions of compiled. With canWait, a write then waits for
+// those transactions, as PostgreSQL's Parse does. A read is ordered before them.
+func (e *Executor) checkMigrations(compiled *exec.Statement, canWait bool) (isVerified bool, _ error) {
 	if compiled == nil || e.Runner.IsSnapshotOnly() {
 		return false, nil
 	}
 	var spans []keys.Span
 	for _, table := range compiled.Tables {
-		if compiled.ModifiesData && isPermanent(table) {
+		if isPermanent(table) {
 			spans = append(spans, keys.MakePrefixSpan(catalog.MakeRecordKey(table.OID)))
 		}
 	}
-	usesSharedCatalog := compiled.CallsUserFunctions || slices.ContainsFunc(compiled.Tables, isPermanent)
-	if len(spans) == 0 && (len(compiled.ParameterTypes) == 0 || !usesSharedCatalog) {
+	for _, oid := range compiled.FunctionOIDs {
+		spans = append(spans, keys.MakePrefixSpan(catalog.MakeRecordKey(oid)))
+	}
+	if len(spans) == 0 || !compiled.ModifiesData && len(compiled.ParameterTypes) == 0 {
 		return true, nil
 	}
-	hasFoundMigration, err := e.environment.Txn.WaitForAccess(e.environment.StatementContext, spans)
+	hasFoundMigration, err := e.environment.Txn.FindMigration(e.environment.StatementContext, spans, canWait && compiled.ModifiesData)
 	return !hasFoundMigration, err
 }
 
@@ -369,7 +375,7 @@ func (e *Executor) startExecute(p *portal.Portal, node *pg.ExecuteStmt) error {
 	if err != nil {
 		return err
 	}
-	if err := p.Executed.CheckColumns(compiled.Columns); err != nil {
+	if err := p.Executed.CheckColumns(compiled.Columns, false); err != nil {
 		return err
 	}
 	if len(node.Params) != len(compiled.ParameterTypes) {

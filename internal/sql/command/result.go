@@ -76,10 +76,8 @@ func (e *Executor) deliverRows(p *portal.Portal, row []types.Datum, maxRowCount 
 
 // DeliverResult implements transaction.Executor. The tag of a suspended portal is nil.
 func (e *Executor) DeliverResult(p *portal.Portal) {
-	if p.Prepared != nil && p.Statement.Command != "" {
-		// Only a statement that writes a row waits for a migration, and only for that of the row's table.
-		areParametersVerified := p.HasWrites() && len(p.Compiled.Tables) == 1
-		p.Prepared.RecordExecution(p.Compiled.ParameterTypes, p.Compiled.Columns, areParametersVerified)
+	if p.IsFirstUse && p.Statement.Command != "" {
+		p.Prepared.RecordFirstExecution(p.Compiled.ParameterTypes, p.Compiled.Columns)
 	}
 	p.MarkDelivered()
 	var tag []byte

@@ -37,12 +37,30 @@ func MakeSignature(oids []types.OID) Signature {
 	return Signature(encoded)
 }
 
+// DeclaresAll reports whether the type of none of parameterCount parameters is to be inferred.
+func (g Signature) DeclaresAll(parameterCount int) bool {
+	for index := range parameterCount {
+		if index >= len(g)/oidSize || g.getDeclaredOID(index) == 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// getDeclaredOID returns zero for a parameter whose type is to be inferred.
+func (g Signature) getDeclaredOID(index int) types.OID {
+	if oid := binary.BigEndian.Uint32([]byte(g[index*oidSize:][:oidSize])); oid != types.Unknown.OID {
+		return oid
+	}
+	return 0
+}
+
 // ResolveTypes returns the declared types, with nil for each that is to be inferred.
 func (g Signature) ResolveTypes(schema *catalog.Catalog) ([]*types.Type, error) {
 	resolved := make([]*types.Type, len(g)/oidSize)
 	for index := range resolved {
-		oid := binary.BigEndian.Uint32([]byte(g[index*oidSize:][:oidSize]))
-		if oid == 0 || oid == types.Unknown.OID {
+		oid := g.getDeclaredOID(index)
+		if oid == 0 {
 			continue
 		}
 		if resolved[index] = schema.GetType(oid); resolved[index] == nil {

@@ -42,6 +42,8 @@ type Binding struct {
 	// Executed is the statement that EXECUTE has found.
 	Executed *Prepared
 	Formats  output.Formats
+	// IsFirstUse is set if Prepared was unused at the Bind. Only the retry of such a portal can replace the statement's description.
+	IsFirstUse bool
 }
 
 // Portal is an executable binding: a protocol portal, a statement of a simple query, or a cursor.

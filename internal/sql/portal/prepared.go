@@ -36,57 +36,79 @@ type Prepared struct {
 	// reservedSize is what the tenant's memory account holds for the statement.
 	reservedSize int64
 
-	// A description is final once the client may rely on it. Until then, a retry can replace that of an execution.
-	areColumnsFinal, areParametersFinal bool
-	parameterTypes                      []*types.Type
-	columnsHash                         uint64
-	// isExecuted is set while parameterTypes and columnsHash are those of a finished execution.
-	isExecuted bool
-	// areParametersVerified is set if no migration was open when parameterTypes were inferred. Otherwise PostgreSQL, whose Parse
-	// waits for migrations, may have inferred other types.
-	areParametersVerified bool
+	// clientTypes and columnsHash are those of the first description or execution. The client may encode arguments as clientTypes.
+	clientTypes []*types.Type
+	columnsHash uint64
+	// verifiedTypes are the first that were inferred while the statement's tables had no open migration, or nil. PostgreSQL's Parse,
+	// which waits for migrations, infers those.
+	verifiedTypes []*types.Type
+	state         descriptionState
 }
 
-// RecordDescription makes a description final, unless an earlier one is. It must have been verified against the latest catalog.
-func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column, areParametersVerified bool) {
-	p.RecordExecution(parameterTypes, columns, areParametersVerified)
-	p.FixDescription()
+type descriptionState uint8
+
+const (
+	stateParsed descriptionState = iota
+	// stateExecuted is final, except for a retry of the first execution.
+	stateExecuted
+	stateDescribed
+)
+
+// IsUnused reports whether the statement has been neither described nor executed.
+func (p *Prepared) IsUnused() bool { return p.state == stateParsed }
+
+// NeedsVerification reports whether an execution should obtain the types for RecordVerifiedTypes. That takes a round trip, so an
+// unnamed statement, which usually runs once, is exempt unless it has been described.
+func (p *Prepared) NeedsVerification() bool {
+	return p.verifiedTypes == nil && (p.IsNamed || p.state == stateDescribed) && !p.Signature.DeclaresAll(p.ParameterCount)
 }
 
-// RecordExecution notes the description under which the statement has run.
-func (p *Prepared) RecordExecution(parameterTypes []*types.Type, columns []plan.Column, areParametersVerified bool) {
-	if !p.areColumnsFinal {
-		p.columnsHash, p.areColumnsFinal = hashColumns(columns), p.IsNamed
+// RecordVerifiedTypes fixes the parameter types, unless an earlier call has.
+func (p *Prepared) RecordVerifiedTypes(inferredTypes []*types.Type) {
+	if p.verifiedTypes == nil {
+		p.verifiedTypes = inferredTypes
 	}
-	if !p.areParametersFinal {
-		p.parameterTypes, p.areParametersVerified = parameterTypes, areParametersVerified
-	}
-	p.isExecuted = true
-}
-
-// ForgetExecution precedes an execution, which may repeat one that ran under an outdated catalog.
-func (p *Prepared) ForgetExecution() { p.isExecuted = false }
-
-// FixDescription makes the description of the last execution final, if there was one. No retry may repeat that execution.
-func (p *Prepared) FixDescription() {
-	if p.isExecuted {
-		p.areColumnsFinal, p.areParametersFinal = true, true
+	if p.clientTypes == nil {
+		p.clientTypes = inferredTypes
 	}
 }
 
-// GetSignature returns the signature that gives the statement its final parameter types, if it has any. inferredTypes are those
-// that p.Signature gives under the current catalog.
+// RecordDescription notes a description that has been verified against the latest catalog.
+func (p *Prepared) RecordDescription(parameterTypes []*types.Type, columns []plan.Column) {
+	if p.state == stateParsed {
+		p.RecordFirstExecution(parameterTypes, columns)
+	}
+	p.state = stateDescribed
+}
+
+// RecordFirstExecution notes the description under which a portal with Binding.IsFirstUse has run.
+func (p *Prepared) RecordFirstExecution(parameterTypes []*types.Type, columns []plan.Column) {
+	if p.state != stateDescribed {
+		p.clientTypes, p.columnsHash, p.state = parameterTypes, hashColumns(columns), stateExecuted
+	}
+}
+
+// GetSignature returns the signature that gives the statement its fixed parameter types. inferredTypes are those that p.Signature
+// gives under the current catalog. arguments is nil for the description of a statement, and isFirstUse is that of their Binding.
 //
-// An unverified type must not round an argument. So a text argument takes the inferred type, and a binary one, which the client has
-// already encoded, gives ErrStaleStatement unless it passes canRetainType. arguments is nil for the description of a statement.
-func (p *Prepared) GetSignature(inferredTypes []*types.Type, arguments []compiler.Argument) (compiler.Signature, error) {
-	if p.parameterTypes == nil || !p.areParametersFinal && arguments == nil || slices.EqualFunc(p.parameterTypes, inferredTypes, (*types.Type).Is) {
+// A text argument has its verified type, or the inferred one until there is one. A binary argument, which the client has already encoded,
+// gives ErrStaleStatement unless it passes canRetainType. So does any change of types for which no verification was attempted.
+func (p *Prepared) GetSignature(inferredTypes []*types.Type, arguments []compiler.Argument, isFirstUse bool) (compiler.Signature, error) {
+	isCurrent := func(recorded []*types.Type) bool {
+		return recorded == nil || slices.EqualFunc(recorded, inferredTypes, (*types.Type).Is)
+	}
+	if isCurrent(p.clientTypes) && isCurrent(p.verifiedTypes) {
 		return p.Signature, nil
 	}
-	oids := make([]types.OID, len(p.parameterTypes))
-	for index, parameterType := range p.parameterTypes {
+	if p.verifiedTypes != nil {
+		inferredTypes = p.verifiedTypes
+	} else if !isFirstUse && !p.NeedsVerification() {
+		return "", ErrStaleStatement
+	}
+	oids := make([]types.OID, len(p.clientTypes))
+	for index, parameterType := range p.clientTypes {
 		switch inferred := inferredTypes[index]; {
-		case p.areParametersFinal && p.areParametersVerified || arguments == nil:
+		case arguments == nil:
 		case arguments[index].IsNull || arguments[index].Format == output.FormatText:
 			parameterType = inferred
 		case !canRetainType(parameterType, inferred):
@@ -107,9 +129,10 @@ func canRetainType(described, inferred *types.Type) bool {
 	return described.Is(inferred) || isInteger(described) && isInteger(inferred) || isString(described) && isString(inferred)
 }
 
-// CheckColumns fails if a schema change has altered the result that the client expects.
-func (p *Prepared) CheckColumns(columns []plan.Column) error {
-	if p.areColumnsFinal && hashColumns(columns) != p.columnsHash {
+// CheckColumns fails if a schema change has altered the result that the client expects. isFirstUse is that of the Binding.
+func (p *Prepared) CheckColumns(columns []plan.Column, isFirstUse bool) error {
+	areColumnsFinal := p.state == stateDescribed || p.state == stateExecuted && (p.IsNamed || !isFirstUse)
+	if areColumnsFinal && hashColumns(columns) != p.columnsHash {
 		return ErrStaleStatement
 	}
 	return nil

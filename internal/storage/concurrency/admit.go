@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -54,11 +55,12 @@ func (a *attempt) admitLocked() error {
 	return a.checkSnapshotLocked()
 }
 
-// isBehindMigrationLocked implements message.Read.WaitsForMigration.
+// isBehindMigrationLocked implements message.Read.MigrationSpans.
 func (a *attempt) isBehindMigrationLocked() bool {
 	read, isRead := a.request.Body.(*message.Read)
-	return isRead && read.WaitsForMigration && !a.tenant.locks.IsEmpty() &&
-		a.tenant.locks.IsBlocked(a.request.TxnID, &message.Lock{Span: keys.CatalogSpan, Mode: message.ModeAccess}, true)
+	return isRead && slices.ContainsFunc(read.MigrationSpans, func(span keys.Span) bool {
+		return !a.tenant.locks.IsEmpty() && a.tenant.locks.IsBlocked(a.request.TxnID, &message.Lock{Span: span, Mode: message.ModeAccess}, true)
+	})
 }
 
 // waitsForAccess reports whether the request precedes a read that has no lock, and must not pass a table lock.
