@@ -238,7 +238,7 @@ func (c *connection) describeStatement(name string) error {
 	output, start := beginMessage(c.session.Output, 't')
 	output = appendInt16(output, len(parameterTypes))
 	for _, parameterType := range parameterTypes {
-		output = appendInt32(output, int32(parameterType.OID))
+		output = appendInt32(output, int32(parameterType.GetWireOID()))
 	}
 	c.session.Output = c.AppendDescription(endMessage(output, start), &result)
 	return nil

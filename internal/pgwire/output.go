@@ -82,7 +82,7 @@ func (c *connection) AppendDescription(output []byte, result *sql.Result) []byte
 	for index := range result.Columns {
 		column := &result.Columns[index]
 		output = appendInt16(appendInt32(appendString(output, column.Name), int32(column.TableOID)), int(column.Number))
-		output = appendInt16(appendInt32(output, int32(column.Type.OID)), int(column.Type.Length))
+		output = appendInt16(appendInt32(output, int32(column.Type.GetWireOID())), int(column.Type.Length))
 		output = appendInt16(appendInt32(output, column.Type.Typmod), int(result.Formats.Get(index)))
 	}
 	return endMessage(output, start)

@@ -28,7 +28,7 @@ func (e *encoder) AppendDescription(output []byte, result *sql.Result) []byte {
 		output = appendJSONString(append(appendSeparator(output), `{"name":`...), column.Name)
 		output = fmt.Appendf(output,
 			`,"dataTypeID":%d,"tableID":%d,"columnID":%d,"dataTypeSize":%d,"dataTypeModifier":%d,"format":"text"}`,
-			column.Type.OID, column.TableOID, column.Number, column.Type.Length, column.Type.Typmod)
+			column.Type.GetWireOID(), column.TableOID, column.Number, column.Type.Length, column.Type.Typmod)
 	}
 	return append(output, `],"rows":[`...)
 }

@@ -8,6 +8,10 @@
 Storing an insertion order would add a counter to every write, and would still differ after PostgreSQL's updates and vacuums.
 
 **Cost.** `WHERE ctid NOT IN (SELECT min(ctid) ...)` is refused even where any duplicate would do. The hint names `row_number()`.
-`ctid` is still of type `text`, so a value that has passed through a function, a variable or a table is ordered as text.
+
+**Second fix.** The first fix marked a `ctid` by the pointer of its type `text`. Arrays, rows and table columns lost that marker, so `unnest(array_agg(ctid))` and
+`CREATE TABLE ... AS SELECT ctid` were still ordered by key. `ctid` now has the type `tid`, and the binder refuses to order any type that contains it.
+Stored definitions keep working, because `tid` converts to `text` implicitly. Text that was made from a `tid` in an earlier query level is ordinary text;
+PostgreSQL's order of that text, in which `(0,10)` precedes `(0,2)`, is not the order of insertion either.
 
 **Tests.** `TestSQL/query/row_address`, test/bugs/sql/ctid-deduplication.

@@ -117,6 +117,9 @@ func (b *Binder) makeComparison(construct, name string, left, right *plan.Expr) 
 func (b *Binder) makeNullIf(left, right *plan.Expr) *plan.Expr {
 	result := b.makeComparison("NULLIF", "=", left, right)
 	result.Kind, result.Type = plan.ExprNullIf, result.Args[0].Type.StripDomain()
+	if left.Type.Is(types.TID) {
+		result.Type = types.TID
+	}
 	if left.Type.Is(types.Timestamp) && result.Type.Is(types.TimestampTZ) {
 		// The way back would shift a local time that the zone skips. No index has this form, which is not immutable.
 		result.Call = result.Call.WithLeftCast(result.Args[0].Cast)

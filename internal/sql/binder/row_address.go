@@ -8,9 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// rowAddressType is text. Its pointer identity marks a ctid through subqueries, common tables and views.
-var rowAddressType = new(*types.Text)
-
 // makeRowAddress returns the value of ctid. The row's key makes it unique, and a digest of the row's value makes it change
 // with an update.
 func (b *Binder) makeRowAddress(source *plan.Source) *plan.Expr {
@@ -19,17 +16,24 @@ func (b *Binder) makeRowAddress(source *plan.Source) *plan.Expr {
 	}
 	key := b.CastExplicitly(b.NewColumnExpr(b.GetKeyColumn(source)), types.Text)
 	address := b.MakeOperator("||", key, b.makeSystemCall(nil, "md5", b.NewColumnExpr(source.ValueColumn)))
-	address.Type = rowAddressType
+	address.Type = types.TID
 	return address
 }
 
-// containsRowAddress reports whether the value of expr is a ctid, or a row or an array with one.
+// containsRowAddress reports whether the value of expr contains a tid, or is converted from one within expr.
 func containsRowAddress(expr *plan.Expr) bool {
 	switch expr.Kind {
 	case plan.ExprCast, plan.ExprCollate, plan.ExprCoalesce, plan.ExprCase, plan.ExprRow, plan.ExprArray:
-		return slices.ContainsFunc(expr.Args, containsRowAddress)
+		if slices.ContainsFunc(expr.Args, containsRowAddress) {
+			return true
+		}
 	}
-	return expr.Type == rowAddressType
+	return containsTID(expr.Type)
+}
+
+func containsTID(t *types.Type) bool {
+	return t.Is(types.TID) || t.Element != nil && containsTID(t.Element) ||
+		slices.ContainsFunc(t.Fields, func(field types.Field) bool { return containsTID(field.Type) })
 }
 
 // rejectRowAddressOrder fails if one of operands, which the caller orders, is a ctid. PostgreSQL's order is that of the

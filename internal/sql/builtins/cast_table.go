@@ -131,7 +131,7 @@ func (c casts) addStringCasts() {
 		c.add(types.Bool, t, Assignment, adaptPureUnary(strconv.FormatBool))
 		c.add(types.Inet, t, Assignment, adaptPureUnary(func(value datum) string { return types.CIDR.FormatText(nil, value) }))
 	}
-	for _, t := range []*sqlType{types.Varchar, types.Name, types.NodeTree} {
+	for _, t := range []*sqlType{types.Varchar, types.Name, types.NodeTree, types.TID} {
 		c.add(t, types.Text, Implicit, relabel)
 	}
 	c.add(types.Text, types.Varchar, Implicit, relabel)

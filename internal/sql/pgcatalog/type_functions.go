@@ -64,7 +64,7 @@ func findTypeFunction(t *types.Type, suffix string) catalog.OID {
 		prefix = "enum"
 	case t.Category == types.CategoryComposite:
 		prefix = "record"
-	case t.Is(types.RefCursor), t.Family == types.FamilyCIText:
+	case t.Is(types.RefCursor), t.Is(types.TID), t.Family == types.FamilyCIText:
 		// An extension's functions have no fixed OIDs, and citext has the formats of text.
 		prefix = "text"
 	}

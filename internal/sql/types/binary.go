@@ -59,7 +59,7 @@ func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 		record := d.GetRecord()
 		output = appendInt32(output, len(record.Values))
 		for i, field := range record.Type.Fields {
-			output = field.Type.appendBinaryItem(appendInt32(output, field.Type.OID), record.Values[i])
+			output = field.Type.appendBinaryItem(appendInt32(output, field.Type.GetWireOID()), record.Values[i])
 		}
 		return output
 	}
@@ -83,7 +83,7 @@ func (t *Type) appendBinaryArray(output []byte, array *Array) []byte {
 	if array.HasNull() {
 		nullFlag = 1
 	}
-	output = appendInt32(appendInt32(appendInt32(output, len(array.Dimensions)), nullFlag), t.Element.OID)
+	output = appendInt32(appendInt32(appendInt32(output, len(array.Dimensions)), nullFlag), t.Element.GetWireOID())
 	for _, dimension := range array.Dimensions {
 		output = appendInt32(appendInt32(output, dimension.Length), dimension.LowerBound)
 	}
@@ -215,7 +215,7 @@ func (r *binaryReader) readItem(itemType *Type) (item Datum) {
 
 // checkOID reads a type's OID. As in PostgreSQL, only a built-in type must match.
 func (r *binaryReader) checkOID(expected *Type) {
-	if actual := LookupOID(OID(r.readInt32())); actual != nil && LookupOID(expected.OID) != nil && !actual.Is(expected) {
+	if actual := LookupOID(OID(r.readInt32())); actual != nil && LookupOID(expected.OID) != nil && actual.OID != expected.GetWireOID() {
 		r.err = sqlstate.Errorf(sqlstate.DatatypeMismatch,
 			"binary data has array element type %d (%s) instead of expected %d (%s)", actual.OID, actual, expected.OID, expected)
 	}

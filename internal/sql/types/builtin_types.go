@@ -12,6 +12,7 @@ var (
 	Int4        = define(23, 1007, "int4", "integer", FamilyInt, CategoryNumeric, 4)
 	Text        = define(25, 1009, "text", "", FamilyText, CategoryString, -1).prefer()
 	Oid         = define(26, 1028, "oid", "", FamilyOID, CategoryNumeric, 4).prefer()
+	TID         = define(27, 1010, "tid", "", FamilyText, CategoryString, -1) // Opaque text without an order.
 	XID         = define(28, 1011, "xid", "", FamilyOID, CategoryUser, 4)
 	OidVector   = define(30, 1013, "oidvector", "", FamilyArray, CategoryArray, -1).withElementType(Oid)
 	JSON        = define(114, 199, "json", "", FamilyJSON, CategoryUser, -1)
@@ -161,3 +162,15 @@ func (t *Type) IsOIDAlias() bool { return t.Family == FamilyOID && !t.Is(Oid) &&
 
 // IsVector reports whether t is int2vector or oidvector.
 func (t *Type) IsVector() bool { return t.Is(Int2Vector) || t.Is(OidVector) }
+
+// GetWireOID returns the OID that describes t to clients. TID is described as text, because drivers would decode it
+// as a block number and an offset.
+func (t *Type) GetWireOID() OID {
+	switch t.OID {
+	case TID.OID:
+		return Text.OID
+	case TID.array.OID:
+		return TextArray.OID
+	}
+	return t.OID
+}

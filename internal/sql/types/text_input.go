@@ -31,6 +31,8 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 	case FamilyText, FamilyBPChar, FamilyCIText:
 		if t.Is(Name) {
 			text = TruncateName(text)
+		} else if t.Is(TID) && strings.Contains(text, "(") {
+			return Null, sqlstate.Unsupportedf("a tid with a block number and an offset")
 		}
 		return NewText(text), nil
 	case FamilyBool:
