@@ -26,6 +26,7 @@ type workloadCommands struct {
 	Fleet      fleetCommand           `cmd:"" help:"Run the app mix over many databases, with first queries to idle ones."`
 	Noisy      noisyCommand           `cmd:"" help:"Measure idle and steady tenants beside viral and runaway ones."`
 	Overload   overloadCommand        `cmd:"" help:"Measure pools that reconnect after errors through a load spike, a connection storm, a loss of nodes or a cold start."`
+	Volume     volumeCommand          `cmd:"" help:"Load databases of log-normal sizes, and measure a large one that goes viral beside them."`
 	Contention contentionCommand      `cmd:"" help:"Run the contended transactions of ORMs without retries, and count their failures."`
 	Wide       wideCommand            `cmd:"" help:"Time each feature against PostgreSQL, by input size and transport."`
 	Restore    restoreWorkloadCommand `cmd:"" help:"Time snapshots, restores, clones and creations from a template."`
