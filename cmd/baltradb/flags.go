@@ -108,7 +108,7 @@ func (f nodeFlags) loadSecurity(logger *slog.Logger) (security process.Security,
 
 // placementFlags mirror placement.Config.
 type placementFlags struct {
-	MaxRangeBytes     byteSize      `default:"${max_range_bytes}" help:"Split a range above this size."`
+	MaxRangeBytes     byteSize      `placeholder:"SIZE" help:"Split a range above this size. Default: ${max_range_bytes}, and only between databases."`
 	MaxRangeDatabases int64         `default:"${max_range_databases}" help:"Split a range above this number of databases."`
 	ReplicaCount      int           `default:"${replica_count}" help:"Replicas of each range."`
 	RangesPerNode     int           `default:"${ranges_per_node}" help:"Split until each storage node can lead this many ranges; -1 turns that off."`
@@ -118,12 +118,15 @@ type placementFlags struct {
 	DegradedNodeTimeout time.Duration `default:"${degraded_node_timeout}" help:"Move a node's replicas away once it is slow, flapping or partly reachable for this long."`
 	MaxNodeReplicas     int           `default:"${max_node_replicas}" help:"Accept no further replica once this node holds this many."`
 
+	MaxIsolatedRangeBytes byteSize `placeholder:"SIZE" help:"Split a range inside a database above this size. Default: --max-range-bytes if that is given, or else ${max_isolated_bytes}."`
+
 	MergeDelay     time.Duration `default:"${merge_delay}" help:"Merge ranges that stay small and cool for this long."`
 	HotRUPerSecond int64         `default:"${hot_ru_per_second}" name:"hot-ru-per-second" help:"Isolate a database that dominates its range above this load."`
 }
 
 var placementDefaults = kong.Vars{
 	"max_range_bytes":       fmt.Sprintf("%dMiB", placement.DefaultConfig.MaxRangeBytes>>20),
+	"max_isolated_bytes":    fmt.Sprintf("%dGiB", placement.DefaultConfig.MaxIsolatedRangeBytes>>30),
 	"max_range_databases":   fmt.Sprint(placement.DefaultConfig.MaxRangeDatabases),
 	"replica_count":         fmt.Sprint(placement.DefaultConfig.ReplicaCount),
 	"ranges_per_node":       fmt.Sprint(placement.DefaultConfig.RangesPerNode),
@@ -147,12 +150,14 @@ func (f placementFlags) makeConfig() placement.Config {
 		MaxNodeReplicas:     f.MaxNodeReplicas,
 		MergeDelay:          f.MergeDelay,
 		HotRUPerSecond:      f.HotRUPerSecond,
+
+		MaxIsolatedRangeBytes: int64(f.MaxIsolatedRangeBytes),
 	}
 }
 
 // formatArguments returns the command-line form of the flags.
 func (f placementFlags) formatArguments() []string {
-	return []string{
+	arguments := []string{
 		fmt.Sprint("--max-range-bytes=", f.MaxRangeBytes),
 		fmt.Sprint("--max-range-databases=", f.MaxRangeDatabases),
 		fmt.Sprint("--replica-count=", f.ReplicaCount),
@@ -164,4 +169,8 @@ func (f placementFlags) formatArguments() []string {
 		fmt.Sprint("--merge-delay=", f.MergeDelay),
 		fmt.Sprint("--hot-ru-per-second=", f.HotRUPerSecond),
 	}
+	if f.MaxIsolatedRangeBytes != 0 {
+		arguments = append(arguments, fmt.Sprint("--max-isolated-range-bytes=", f.MaxIsolatedRangeBytes))
+	}
+	return arguments
 }

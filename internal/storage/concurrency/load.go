@@ -154,6 +154,16 @@ func isPartial(span keys.Span) bool {
 	return keys.IsInsideDatabase(span.Start) || keys.IsInsideDatabase(span.End)
 }
 
+// FindOnlyDatabase returns the prefix of the database whose home is in span, or nil unless there is exactly one.
+func (s *Server) FindOnlyDatabase(span keys.Span) (prefix []byte, err error) {
+	var samples []sizeSample
+	s.useEngine(func() { samples, err = s.sampleDatabases(span) })
+	if len(samples) != 1 {
+		return nil, err
+	}
+	return samples[0].key, err
+}
+
 // ChooseSplit returns a key that halves a led range by size, and the size of the right side. The key lies between
 // databases unless the range holds at most one. It is nil if there is none. ChooseSplit may read the whole range.
 func (s *Server) ChooseSplit(rangeID kv.RangeID) (key []byte, rightSize int64, err error) {

@@ -21,6 +21,8 @@ const (
 	actionTimeout = 5 * time.Minute
 	// additionTimeout allows for the snapshot of a range with much history. A target that fails ends the addition earlier.
 	additionTimeout = time.Hour
+	// minAdditionBytesPerSecond extends additionTimeout for a large range.
+	minAdditionBytesPerSecond = 4 << 20
 	// stepTimeout bounds the wait for one operation of the store.
 	stepTimeout = 10 * time.Second
 	// stepRetryDelay is the time between two attempts at a step that waits for another node.
@@ -38,7 +40,8 @@ var errNoSplitKey = errors.New("range has no split key")
 func (c *Controller) runAction(ctx context.Context, led *ledRange, planned *action) {
 	timeout := actionTimeout
 	if planned.kind == actionChangeReplicas {
-		timeout = additionTimeout
+		status, _ := c.node.Store.GetRange(planned.descriptor.RangeID)
+		timeout = additionTimeout + time.Duration(status.SizeBytes/minAdditionBytesPerSecond)*time.Second
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
@@ -198,6 +201,12 @@ func (c *Controller) isolateDatabases(ctx context.Context, planned *action) erro
 }
 
 func (c *Controller) splitInHalf(ctx context.Context, descriptor *kv.RangeDescriptor) error {
+	prefix, err := c.node.Server.FindOnlyDatabase(descriptor.Span)
+	if err != nil {
+		return err
+	} else if prefix != nil && keys.GetEnclosingDatabase(descriptor.Span) == nil {
+		return c.splitAtKeys(ctx, descriptor.RangeID, filterInside(descriptor.Span, keys.MakePrefixEnd(prefix), prefix))
+	}
 	status, _ := c.node.Store.GetRange(descriptor.RangeID)
 	key, rightSize, err := c.node.Server.ChooseSplit(descriptor.RangeID)
 	if err != nil {

@@ -125,7 +125,7 @@ func (p *planner) planLeaderMove(led *ledRange) *action {
 // planReplicaMove moves a follower within the range's group: for a hot range so that the leadership can follow, and
 // otherwise to even out the replica counts.
 func (p *planner) planReplicaMove(led *ledRange) *action {
-	if !p.hasCurrentLayout() || !p.canBalance(led) {
+	if !p.hasCurrentLayout() || !p.canBalance(led) || p.isLarge(led) {
 		return nil
 	}
 	voters := listVoters(led.descriptor)
@@ -162,7 +162,9 @@ func (p *planner) planGroupMove(led *ledRange) *action {
 		return nil
 	}
 	why := reasonLoad
-	if !p.isHot(led) {
+	if p.isLarge(led) {
+		return nil
+	} else if !p.isHot(led) {
 		why = reasonGroupReplicaCount
 		if p.locateRange(led).isWholeDatabase {
 			return nil

@@ -7,9 +7,9 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 )
 
-// A split inside a database turns its commits into two-phase commits, which cost several times as much. A database with
-// busyCommitRate commits per second therefore stays in one range up to busySizeFactor times Config.MaxRangeBytes. See
-// journal/parallel-inserts.md.
+// A split inside a database turns its commits into two-phase commits, which cost several times as much. A database therefore stays
+// in one range up to Config.MaxIsolatedRangeBytes, or busySizeFactor times that while it has busyCommitRate commits per second.
+// See journal/large-ranges.md.
 const (
 	busyCommitRate = 1000
 	busySizeFactor = 16
@@ -40,10 +40,26 @@ func (r *ledRange) recordCommitRate(config Config, now time.Duration, commitsPer
 	}
 }
 
-// getSizeFactor returns the multiple of Config.MaxRangeBytes above which led splits.
+func isPartOfDatabase(span keys.Span) bool {
+	return keys.IsInsideDatabase(span.Start) || keys.IsInsideDatabase(span.End)
+}
+
+func (c Config) getMaxBytes(span keys.Span) int64 {
+	if keys.GetEnclosingDatabase(span) != nil {
+		return c.MaxIsolatedRangeBytes
+	}
+	return c.MaxRangeBytes
+}
+
+// isLarge reports whether a range is too large to be packed, so that only a repair or the balance of bytes justifies copying it.
+func (p *planner) isLarge(led *ledRange) bool {
+	return led.size.Bytes > max(p.config.MaxRangeBytes, DefaultConfig.MaxRangeBytes) && p.locateRange(led).isWithinDatabase
+}
+
+// getSizeFactor returns the multiple of Config.getMaxBytes above which led splits.
 func (p *planner) getSizeFactor(led *ledRange) int64 {
 	span := led.descriptor.Span
-	isWholeDatabase := led.size.DatabaseCount == 1 && !keys.IsInsideDatabase(span.Start) && !keys.IsInsideDatabase(span.End)
+	isWholeDatabase := led.size.DatabaseCount == 1 && keys.GetEnclosingDatabase(span) != nil && !isPartOfDatabase(span)
 	if isWholeDatabase && (led.sampleCount < busySampleCount || p.now < led.busyUntil) {
 		return busySizeFactor
 	}
@@ -51,7 +67,7 @@ func (p *planner) getSizeFactor(led *ledRange) int64 {
 }
 
 func (p *planner) planSizeSplit(led *ledRange) *action {
-	isTooLarge := led.size.Bytes/p.getSizeFactor(led) > p.config.MaxRangeBytes || led.size.DatabaseCount > p.config.MaxRangeDatabases
+	isTooLarge := led.size.Bytes/p.getSizeFactor(led) > p.config.getMaxBytes(led.descriptor.Span) || led.size.DatabaseCount > p.config.MaxRangeDatabases
 	if led.isSystem() || !isTooLarge || p.now < led.splitAt {
 		return nil
 	}
@@ -62,16 +78,22 @@ func (p *planner) planSizeSplit(led *ledRange) *action {
 	return &action{kind: actionSplit}
 }
 
-func (p *planner) isMergeCandidate(led *ledRange, size rangeSize) bool {
+// isMergeCandidate takes the span of the left side, and the size so far. Beyond Config.MaxRangeBytes only a home range absorbs
+// its database's other ranges. The right side moves, so each of those moves once.
+func (p *planner) isMergeCandidate(led *ledRange, left keys.Span, size rangeSize) bool {
+	maxBytes := min(p.config.MaxRangeBytes, p.config.getMaxBytes(left))
+	if !keys.IsInsideDatabase(left.Start) && keys.IsInsideDatabase(left.End) {
+		maxBytes = p.config.MaxIsolatedRangeBytes
+	}
 	return p.now-led.coolSince >= p.config.MergeDelay &&
-		float64(size.Bytes) <= mergeFraction*float64(p.config.MaxRangeBytes) &&
+		float64(size.Bytes) <= mergeFraction*float64(maxBytes) &&
 		float64(size.DatabaseCount) <= max(1, mergeFraction*float64(p.config.MaxRangeDatabases))
 }
 
 // planMerge proposes a merge to the right neighbor, whose leader decides with canMergeInto.
 func (p *planner) planMerge(led *ledRange) *action {
 	if p.locateRange(led).isEndProtected || p.now < led.mergeAt || led.getMergeTarget(p.now) != nil ||
-		!p.isMergeCandidate(led, led.size) || !p.isSettled(led) {
+		!p.isMergeCandidate(led, led.descriptor.Span, led.size) || !p.isSettled(led) {
 		return nil
 	}
 	return &action{kind: actionMerge}
@@ -88,7 +110,7 @@ func (p *planner) canMergeInto(right *ledRange, proposal mergeProposal) bool {
 	if (isMerging && right.mergeTarget == nil) || (!isMerging && !p.isSettled(right)) {
 		return false
 	}
-	return p.isMergeCandidate(right, rangeSize{
+	return p.isMergeCandidate(right, left.Span, rangeSize{
 		Bytes: proposal.Size.Bytes + right.size.Bytes, DatabaseCount: proposal.Size.DatabaseCount + right.size.DatabaseCount,
 	})
 }

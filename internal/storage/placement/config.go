@@ -14,8 +14,10 @@ import (
 
 // Config holds placement's thresholds, which should be the same on every node. A zero field means its default.
 type Config struct {
-	// MaxRangeBytes and MaxRangeDatabases are the sizes above which a range splits.
+	// MaxRangeBytes and MaxRangeDatabases are the sizes above which a range splits between databases.
 	MaxRangeBytes, MaxRangeDatabases int64
+	// MaxIsolatedRangeBytes is the size above which a range splits inside a database. If MaxRangeBytes is set, that is its default.
+	MaxIsolatedRangeBytes int64
 	// ReplicaCount is the number of voters per range, if there are enough nodes.
 	ReplicaCount int
 	// RangesPerNode is the least number of ranges per live node. A negative value turns that splitting off.
@@ -36,7 +38,7 @@ type Config struct {
 
 // DefaultConfig holds the defaults.
 var DefaultConfig = Config{
-	MaxRangeBytes: 256 << 20, MaxRangeDatabases: 8192, ReplicaCount: 3, RangesPerNode: 4,
+	MaxRangeBytes: 256 << 20, MaxIsolatedRangeBytes: 128 << 30, MaxRangeDatabases: 8192, ReplicaCount: 3, RangesPerNode: 4,
 	Interval: 500 * time.Millisecond, DeadNodeTimeout: 5 * time.Minute, MergeDelay: time.Minute, HotRUPerSecond: 1000,
 	DegradedNodeTimeout: 30 * time.Second, MaxNodeReplicas: 8192,
 }
@@ -63,7 +65,7 @@ func (c Config) Validate() error {
 		{"replica count", int64(c.ReplicaCount)}, {"placement interval", int64(c.Interval)},
 		{"dead node timeout", int64(c.DeadNodeTimeout)}, {"merge delay", int64(c.MergeDelay)},
 		{"hot RU per second", c.HotRUPerSecond}, {"degraded node timeout", int64(c.DegradedNodeTimeout)},
-		{"max node replicas", int64(c.MaxNodeReplicas)},
+		{"max node replicas", int64(c.MaxNodeReplicas)}, {"max isolated range bytes", c.MaxIsolatedRangeBytes},
 	} {
 		if field.value < 0 {
 			return fmt.Errorf("%s is %d, expected a positive value", field.name, field.value)
@@ -85,5 +87,7 @@ func (c Config) applyDefaults() Config {
 
 		DegradedNodeTimeout: cmp.Or(c.DegradedNodeTimeout, DefaultConfig.DegradedNodeTimeout),
 		MaxNodeReplicas:     cmp.Or(c.MaxNodeReplicas, DefaultConfig.MaxNodeReplicas),
+
+		MaxIsolatedRangeBytes: cmp.Or(c.MaxIsolatedRangeBytes, c.MaxRangeBytes, DefaultConfig.MaxIsolatedRangeBytes),
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -21,6 +22,8 @@ const (
 	callTimeout         = 2 * time.Second
 	// maxReservedDiskBytes is kept free of new replicas, or a tenth of a smaller disk.
 	maxReservedDiskBytes = 2 << 30
+	// diskSpaceFactor covers a new replica's history, and the log from which it catches up.
+	diskSpaceFactor = 2
 	// avoidancePeriod is the number of intervals for which a node that is unfit or did not answer gets no further replica.
 	avoidancePeriod = 20
 )
@@ -108,22 +111,27 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 	if !proposed.IsLeadership && slices.ContainsFunc(c.node.Store.ListRanges(proposed.Span), proposed.isBlockedBy) {
 		return offerOverlaps, nil
 	}
-	hasDiskSpace := proposed.IsLeadership || c.hasDiskSpace(maxIncomingReplicaCount*proposed.SizeBytes)
+	var freeBytes int64
+	if !proposed.IsLeadership {
+		freeBytes = c.measureFreeBytes()
+	}
 	c.withState(func() {
 		p := &c.planner
 		c.observeLayoutVersionLocked(proposed.SenderID, proposed.LayoutVersion)
 		key := reservationKey{rangeID: proposed.RangeID, isLeadership: proposed.IsLeadership}
 		_, isRenewal := c.reservations[key]
 		incomingCount := 0
-		for other := range c.reservations {
-			incomingCount += countIf(!other.isLeadership)
+		for other, reserved := range c.reservations {
+			if !other.isLeadership {
+				incomingCount, freeBytes = incomingCount+1, freeBytes-diskSpaceFactor*reserved.SizeBytes
+			}
 		}
 		isNewReplica := !proposed.IsLeadership && !isRenewal
 		isFit := p.getHealth(p.localID) == healthAvailable || proposed.Reason == reasonLastResort && p.isOnlyDegraded(p.localID)
 		// A replica on a withheld node never catches up, and its addition keeps the range from any other.
 		isFit = isFit && (proposed.IsLeadership || !c.node.Store.IsWithheld())
 		switch {
-		case !isFit || isNewReplica && (!hasDiskSpace || c.replicaCount >= c.config.MaxNodeReplicas):
+		case !isFit || isNewReplica && (freeBytes < diskSpaceFactor*proposed.SizeBytes || c.replicaCount >= c.config.MaxNodeReplicas):
 			answer = offerUnfit
 		case !c.config.isWorthwhile(proposed, p.getLoad(p.localID)) || isNewReplica && incomingCount >= maxIncomingReplicaCount:
 			answer = offerRefused
@@ -138,8 +146,11 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 	return answer, nil
 }
 
-// hasDiskSpace reports true if the filesystem does not tell its usage.
-func (c *Controller) hasDiskSpace(sizeBytes int64) bool {
+// measureFreeBytes returns the space for new replicas, which is unlimited if the filesystem does not tell its usage.
+func (c *Controller) measureFreeBytes() int64 {
 	usage, err := c.node.Engine.FS.GetDiskUsage(c.node.Engine.Directory)
-	return err != nil || usage.AvailBytes >= uint64(sizeBytes)+min(maxReservedDiskBytes, usage.TotalBytes/10)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes) - int64(min(maxReservedDiskBytes, usage.TotalBytes/10))
 }

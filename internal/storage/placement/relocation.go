@@ -75,11 +75,11 @@ func searchSlots(key []byte, slotCount int) int {
 	return sort.Search(slotCount, func(slot int) bool { return bytes.Compare(keys.MakeHashBoundary(slot, slotCount), key) >= 0 })
 }
 
-// isUnpinned reports whether a range may be in any group: it is the system range, a part of a large database, or a hot
+// isUnpinned reports whether a range may be in any group: it is the system range, a part of a database, or a large or hot
 // database. Such a range follows its leader.
 func (p *planner) isUnpinned(led *ledRange) bool {
 	location := p.locateRange(led)
-	return led.isSystem() || location.isWithinDatabase && (!location.isWholeDatabase || p.now-led.coolSince < p.config.MergeDelay)
+	return led.isSystem() || location.isWithinDatabase && (!location.isWholeDatabase || p.isLarge(led) || p.now-led.coolSince < p.config.MergeDelay)
 }
 
 // getGroupIndex returns the group that a range belongs to, which is noGroup without a layout.

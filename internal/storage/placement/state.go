@@ -75,7 +75,7 @@ func (r *ledRange) setDescriptor(descriptor *kv.RangeDescriptor, now time.Durati
 	if order := bytes.Compare(descriptor.Span.End, r.descriptor.Span.End); order != 0 {
 		r.isMeasured, r.mergingUntil, r.mergeAt = false, 0, 0
 		r.hottest = slices.DeleteFunc(r.hottest, func(database databaseLoad) bool { return !descriptor.Span.Contains(database.prefix) })
-		if order < 0 {
+		if order < 0 || isPartOfDatabase(r.descriptor.Span) && !isPartOfDatabase(descriptor.Span) && len(r.hottest) > 0 {
 			r.coolSince = now
 		}
 	}
@@ -96,7 +96,8 @@ func (r *ledRange) recordLoad(config Config, now time.Duration, ruPerSecond floa
 	threshold := float64(config.HotRUPerSecond)
 	for index := range hottest {
 		database := &hottest[index]
-		if database.ruPerSecond >= threshold/2 {
+		// Load does not delay the merge of a database's parts, which makes its commits cheaper.
+		if database.ruPerSecond >= threshold/2 && !isPartOfDatabase(r.descriptor.Span) {
 			r.coolSince = now
 		}
 		if database.ruPerSecond < max(threshold, dominantShare*ruPerSecond) {
