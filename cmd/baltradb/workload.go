@@ -23,6 +23,8 @@ import (
 const generatorGCPercent = 800
 
 type workloadCommands struct {
+	Real       realCommand            `cmd:"" help:"Run the app mix, noisy tests and first queries together, and compare the results with the targets."`
+	NullServer nullServerCommand      `cmd:"" help:"Answer the first queries of the real test with the same round trips and no work."`
 	Fleet      fleetCommand           `cmd:"" help:"Run the app mix over many databases, with first queries to idle ones."`
 	Noisy      noisyCommand           `cmd:"" help:"Measure idle and steady tenants beside viral and runaway ones."`
 	Overload   overloadCommand        `cmd:"" help:"Measure pools that reconnect after errors through a load spike, a connection storm, a loss of nodes or a cold start."`
@@ -100,6 +102,8 @@ func (f reportFlags) publish(result *report.Report) error {
 	writeStandardOutput := result.WriteTable
 	if f.JSON {
 		writeStandardOutput = writeJSON
+	} else if result.Workload == workload.RealWorkload {
+		writeStandardOutput = func(output io.Writer) error { return workload.WriteRealSummary(output, result) }
 	}
 	err := errors.Join(writeStandardOutput(os.Stdout), writeFile(f.Output, writeJSON), writeFile(f.Plot, result.WriteSVG))
 	if result.WrongAnswerCount > 0 {

@@ -17,12 +17,15 @@ import (
 )
 
 const (
+	appMixSeries = "app mix"
 	// activeRUPerSecond is the budget of an active database, which the busiest one does not exhaust.
 	activeRUPerSecond = 2_000_000
 	// defaultExtraConnectionCount is the number of connections beyond one per active database.
 	defaultExtraConnectionCount = 256
 	// A pool has at most defaultMaxPoolSize connections, or with --connections what one query node admits.
 	defaultMaxPoolSize, maxPoolSize = 64, 1000
+	// maxActiveSize ends the tail of log-normal sizes.
+	maxActiveSize, maxSizeSigma = 200_000_000, 5
 )
 
 // FleetOptions configure the app mix over many databases.
@@ -32,6 +35,8 @@ type FleetOptions struct {
 	Databases     int           `default:"1000" json:"databases" help:"Number of databases, over all generators."`
 	ActivePercent float64       `default:"3" json:"active_percent" help:"Share of the databases that get the app mix. The others are idle."`
 	Users         int           `default:"20" json:"users" help:"Users in an active database; each has 10 posts."`
+	SizeSigma     float64       `json:"size_sigma,omitempty" help:"Give the active databases log-normal sizes with this sigma, the median of --users, and at most 200 MB."`
+	Pages         bool          `json:"pages,omitempty" help:"Send a fifth of the operations in pages of five dependent statements."`
 	Rate          float64       `default:"2000" json:"rate" help:"App-mix operations per second from this generator."`
 	ClosedLoop    bool          `json:"closed_loop" help:"Ignore --rate, and keep every connection busy. This measures throughput and CPU time at saturation, not latency."`
 	Clients       int           `json:"clients" placeholder:"N" help:"With --closed-loop, run N operations at a time, each on a database chosen by Zipf's law. Default: one on every connection."`
@@ -57,15 +62,7 @@ func RunFleet(ctx context.Context, environment Environment, options FleetOptions
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	f := &fleet{
-		generator:     newGenerator("fleet", environment, options.Options, options),
-		options:       options,
-		databaseCount: options.getOwnCount(options.Databases),
-		activeCount:   options.getOwnCount(int(math.Ceil(float64(options.Databases) * options.ActivePercent / 100))),
-	}
-	if options.Connections != 0 && options.Connections < f.activeCount {
-		return nil, fmt.Errorf("--connections is %d, expected at least one for each of %d active databases", options.Connections, f.activeCount)
-	}
+	f := newFleet(newGenerator("fleet", environment, options.Options, options), options)
 	switch options.Step {
 	case "delete":
 		return nil, cmp.Or(f.deleteDatabases(ctx, f.databaseCount, f.makeName), f.checkSkippedSteps())
@@ -79,15 +76,24 @@ func RunFleet(ctx context.Context, environment Environment, options FleetOptions
 	return f.measure(ctx)
 }
 
+func newFleet(g *generator, options FleetOptions) *fleet {
+	return &fleet{generator: g, options: options, databaseCount: g.getOwnCount(options.Databases), activeCount: g.getOwnCount(options.getActiveCount())}
+}
+
 func (o FleetOptions) validate() error {
+	if err := o.Options.validate(o.Prefix); err != nil {
+		return err
+	} else if activeCount := o.getOwnCount(o.getActiveCount()); o.Connections > 0 && o.Connections < activeCount {
+		return fmt.Errorf("--connections is %d, expected at least one for each of %d active databases", o.Connections, activeCount)
+	}
 	if o.Clients != 0 && !o.ClosedLoop {
 		return errors.New("--clients needs --closed-loop")
 	}
 	return cmp.Or(
-		o.Options.validate(o.Prefix),
 		checkRange("--databases", o.Databases, o.GeneratorCount, maxDatabaseCount),
 		checkRange("--active-percent", o.ActivePercent, 0, 100),
 		checkRange("--users", o.Users, app.MinUserCount, maxUserCount),
+		checkRange("--size-sigma", o.SizeSigma, 0, maxSizeSigma),
 		checkRange("--rate", o.Rate, 0, maxRate),
 		checkRange("--migration-rate", o.MigrationRate, 0, maxRate),
 		checkRange("--rollout-rate", o.RolloutRate, 0, maxRate),
@@ -100,8 +106,23 @@ func (o FleetOptions) validate() error {
 	)
 }
 
-func (f *fleet) makeName(index int) string {
-	return fmt.Sprintf("%s_%d", f.options.Prefix, index*f.GeneratorCount+f.GeneratorIndex)
+// getNumber returns the index among the databases of all generators.
+func (f *fleet) getNumber(index int) int { return index*f.GeneratorCount + f.GeneratorIndex }
+
+func (f *fleet) makeName(index int) string { return f.options.makeName(f.getNumber(index)) }
+
+func (o FleetOptions) makeName(number int) string { return fmt.Sprintf("%s_%d", o.Prefix, number) }
+
+func (o FleetOptions) getActiveCount() int {
+	return int(math.Ceil(float64(o.Databases) * o.ActivePercent / 100))
+}
+
+// getUserCount returns the size of an active database. The quantiles are a low-discrepancy sequence, so that a few
+// databases, and the few busiest of many, already have the distribution.
+func (o FleetOptions) getUserCount(number int) int {
+	_, quantile := math.Modf(0.5 + float64(number)*math.Phi)
+	userCount := float64(o.Users) * math.Exp(o.SizeSigma*math.Sqrt2*math.Erfinv(2*quantile-1))
+	return min(max(int(userCount), app.MinUserCount), max(o.Users, maxActiveSize/app.BytesPerUser))
 }
 
 func makeIdleDefinition(name string) databaseDefinition {
@@ -116,7 +137,7 @@ func (f *fleet) createDatabases(ctx context.Context) error {
 			return f.createDatabase(ctx, makeIdleDefinition(name))
 		}
 		return f.createDatabase(ctx, databaseDefinition{
-			name: name, budget: makeBudget(activeRUPerSecond), scripts: app.NewDataset(name).MakeScripts(f.options.Users),
+			name: name, budget: makeBudget(activeRUPerSecond), scripts: app.NewDataset(name).MakeScripts(f.options.getUserCount(f.getNumber(index))),
 		})
 	})
 	if err == nil {
@@ -131,9 +152,14 @@ func (f *fleet) createDatabases(ctx context.Context) error {
 func (f *fleet) measure(ctx context.Context) (*report.Report, error) {
 	f.recorder.AddPhase("warmup", f.options.Warmup)
 	f.recorder.AddPhase("measured", f.options.Duration)
-	tenants := f.addAppMix()
+	tenants := f.addAppMix(f.addStream(f.recorder.AddSeries(appMixSeries), f.options.Rate))
 	defer closeTenants(tenants)
 	f.addFirstQueries(f.databaseCount-f.activeCount, func(index int) string { return f.makeName(f.activeCount + index) })
+	f.addBackgroundStreams()
+	return f.measureTenants(ctx, tenants)
+}
+
+func (f *fleet) addBackgroundStreams() {
 	f.addOneShotStream("migration", f.options.MigrationRate, func(ctx context.Context, random *rand.Rand) error {
 		if f.activeCount > 0 && random.IntN(2) == 0 {
 			return f.migrateDatabase(ctx, random, f.activeCount)
@@ -145,7 +171,10 @@ func (f *fleet) measure(ctx context.Context) (*report.Report, error) {
 	})
 	f.addOneShotStream("create and delete", f.options.ChurnRate, f.churnDatabase)
 	f.addOneShotStream("TCP connect", f.options.ProbeRate, func(ctx context.Context, _ *rand.Rand) error { return f.Target.ProbeNetwork(ctx) })
+}
 
+// measureTenants runs all streams, and then verifies tenants.
+func (f *fleet) measureTenants(ctx context.Context, tenants []*activeTenant) (*report.Report, error) {
 	if err := f.openTenants(ctx, tenants); err != nil {
 		return nil, err
 	}
@@ -157,11 +186,17 @@ func (f *fleet) measure(ctx context.Context) (*report.Report, error) {
 }
 
 // addAppMix gives each active database one connection, and divides the rest by share of the traffic.
-func (f *fleet) addAppMix() []*activeTenant {
-	arrivals := f.addStream(f.recorder.AddSeries("app mix"), f.options.Rate)
-	details := make([]*report.Series, len(app.FullMix))
-	for index, operation := range app.FullMix {
+func (f *fleet) addAppMix(arrivals *stream) []*activeTenant {
+	mix := app.FullMix
+	if f.options.Pages {
+		mix, arrivals.peakRate = app.PageMix, arrivals.peakRate/app.PageMixWeight
+	}
+	details := make([]*report.Series, len(mix))
+	for index, operation := range mix {
 		details[index] = f.recorder.AddDetail(operation.Name)
+	}
+	if f.options.Pages {
+		details[len(mix)-1].ExtraOperationCount = app.PageStatementCount - 1
 	}
 	if arrivals.isClosedLoop = f.options.ClosedLoop; !arrivals.isClosedLoop {
 		arrivals.lag = f.recorder.AddDetail("(generator lag)")
@@ -177,7 +212,7 @@ func (f *fleet) addAppMix() []*activeTenant {
 	for index := range tenants {
 		share := app.GetZipfShare(index, f.activeCount)
 		tenants[index] = f.newActiveTenant(f.makeName(index), index, min(poolSizeLimit, 1+int(share*float64(extraCount))))
-		f.addTenantQueue(arrivals, share, tenants[index], app.FullMix, details)
+		f.addTenantQueue(arrivals, share, tenants[index], mix, details)
 	}
 	return tenants
 }

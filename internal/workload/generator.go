@@ -1,15 +1,19 @@
 package workload
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"math/rand/v2"
 	"net"
+	"os"
 	"sync"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/workload/app"
 	"github.com/baltra/baltradb/internal/workload/client"
 	"github.com/baltra/baltradb/internal/workload/report"
@@ -33,6 +37,11 @@ type generator struct {
 	// skippedStepCount is the number of steps of forEach that failed in every attempt.
 	skippedStepCount int64
 	setupRetryDelay  time.Duration
+	// streamStartTime is the start of the streams that are added from now on.
+	streamStartTime time.Duration
+	readyPath       string
+	// finishers run after all tasks.
+	finishers []func()
 }
 
 // request is one arrival. Its seed determines the operation and its keys, whichever worker runs it.
@@ -58,8 +67,8 @@ type stream struct {
 	// clientCount, if set, is the number of a closed loop's workers. Each takes an executor from one of pools by Zipf's law.
 	clientCount int
 	pools       []chan executor
-	// lag, if not nil, records how late arrivals are queued.
-	lag *report.Series
+	// lag, if not nil, records how late arrivals are queued, and poolWait how late they get a connection.
+	lag, poolWait *report.Series
 }
 
 // getRateShare returns the rate at dueTime, as a share of peakRate.
@@ -82,8 +91,8 @@ type executor func(context.Context, *rand.Rand) (*report.Series, error)
 
 func newGenerator(workload string, environment Environment, options Options, parameters any) *generator {
 	return &generator{
-		setupRetryDelay: time.Second,
-		Environment:     environment, Options: options, recorder: report.NewRecorder(workload, environment.Target.GetName(), parameters)}
+		setupRetryDelay: time.Second, readyPath: MakeReadyPath(options.StartFile, options.GeneratorIndex),
+		Environment: environment, Options: options, recorder: report.NewRecorder(workload, environment.Target.GetName(), parameters)}
 }
 
 func (g *generator) getElapsed() time.Duration { return time.Since(g.startTime) }
@@ -95,7 +104,7 @@ func (g *generator) newRandom() *rand.Rand {
 
 // addStream schedules a stream, whose queues are added before the run.
 func (g *generator) addStream(series *report.Series, rate float64) *stream {
-	arrivals := &stream{series: series, endTime: g.recorder.GetDuration(), peakRate: rate}
+	arrivals := &stream{series: series, startTime: g.streamStartTime, endTime: g.recorder.GetDuration(), peakRate: rate}
 	random := g.newRandom()
 	g.tasks = append(g.tasks, func(ctx context.Context) { g.dispatch(ctx, arrivals, random) })
 	return arrivals
@@ -121,7 +130,7 @@ func (g *generator) addQueue(arrivals *stream, share float64, executors []execut
 	queue := make(chan request, 64+int(arrivals.peakRate*share*g.Timeout.Seconds()*1.5))
 	arrivals.queues = append(arrivals.queues, queue)
 	for _, execute := range executors {
-		g.tasks = append(g.tasks, func(ctx context.Context) { g.serveQueue(ctx, arrivals.series, queue, execute) })
+		g.tasks = append(g.tasks, func(ctx context.Context) { g.serveQueue(ctx, arrivals, queue, execute) })
 	}
 }
 
@@ -198,12 +207,15 @@ func (g *generator) sleepUntil(ctx context.Context, dueTime time.Duration) bool 
 	return false
 }
 
-func (g *generator) serveQueue(ctx context.Context, series *report.Series, queue <-chan request, execute executor) {
+func (g *generator) serveQueue(ctx context.Context, arrivals *stream, queue <-chan request, execute executor) {
 	source := rand.NewPCG(0, 0)
 	random := rand.New(source)
 	for arrival := range queue {
 		source.Seed(arrival.seed, 0)
-		g.serveRequest(ctx, series, arrival.dueTime, random, execute)
+		if arrivals.poolWait != nil {
+			arrivals.poolWait.Record(arrival.dueTime, g.getElapsed()-arrival.dueTime, report.Failure{})
+		}
+		g.serveRequest(ctx, arrivals.series, arrival.dueTime, random, execute)
 	}
 }
 
@@ -245,6 +257,9 @@ func classifyError(err error) report.Failure {
 
 // run runs all tasks through all phases, and returns when every operation has finished.
 func (g *generator) run(ctx context.Context) error {
+	if err := g.waitForStartFile(ctx); err != nil {
+		return err
+	}
 	g.startTime = time.Now()
 	if !g.StartAt.IsZero() {
 		delay := g.StartAt.Sub(g.startTime)
@@ -259,7 +274,41 @@ func (g *generator) run(ctx context.Context) error {
 		group.Go(func() { task(ctx) })
 	}
 	group.Wait()
+	for _, finish := range g.finishers {
+		finish()
+	}
 	return ctx.Err()
+}
+
+// MakeReadyPath returns the file that the generator at generatorIndex creates before it waits for startPath.
+func MakeReadyPath(startPath string, generatorIndex int) string {
+	return fmt.Sprintf("%s.ready-%d", startPath, generatorIndex)
+}
+
+// WaitForFile returns the content of a file once it ends with a newline.
+func WaitForFile(ctx context.Context, path string) (string, error) {
+	const pollInterval = 50 * time.Millisecond
+	for {
+		content, err := os.ReadFile(path)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) || bytes.HasSuffix(content, []byte("\n")) {
+			return string(bytes.TrimSpace(content)), err
+		} else if err := clock.SystemRuntime.Sleep(ctx, pollInterval); err != nil {
+			return "", err
+		}
+	}
+}
+
+func (g *generator) waitForStartFile(ctx context.Context) error {
+	if g.StartFile == "" {
+		return nil
+	} else if err := os.WriteFile(g.readyPath, []byte("\n"), 0o600); err != nil {
+		return err
+	}
+	content, err := WaitForFile(ctx, g.StartFile)
+	if err == nil {
+		g.StartAt, err = time.Parse(time.RFC3339, content)
+	}
+	return err
 }
 
 func (g *generator) measureCPU(ctx context.Context) {

@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	steadyUserCount       = 20
-	steadyConnectionCount = 2
+	steadySeries, viralSeries = "steady", "viral"
+	steadyUserCount           = 20
 	// viralRUPerOperation sizes a viral tenant's budget, at twice the cost of a small write.
 	viralRUPerOperation = 20
 )
@@ -28,8 +28,9 @@ type NoisyOptions struct {
 	Quiet         time.Duration `default:"10s" json:"quiet_ns" help:"Length of the phase without viral or runaway traffic."`
 	RepackTimeout time.Duration `json:"-" help:"After the traffic, wait up to this long until the databases share one range again, and report how long that took."`
 
-	Steady     int     `default:"10" json:"steady" help:"Number of steady databases, on the default budget."`
-	SteadyRate float64 `default:"50" json:"steady_rate" help:"App-mix operations per second of each steady database."`
+	Steady            int     `default:"10" json:"steady" help:"Number of steady databases, on the default budget."`
+	SteadyRate        float64 `default:"50" json:"steady_rate" help:"App-mix operations per second of each steady database."`
+	SteadyConnections int     `default:"2" json:"steady_connections" help:"Pool size of each steady database."`
 
 	Modes            []string      `group:"Viral tenants" default:"reads,writes,hot-row" enum:"reads,pages,writes,hot-row,serial-inserts,uuid-inserts,hot-upsert,hot-check,hot-trigger,hot-mixed,insert-counter,insert-blind-counter" json:"modes" help:"One phase for each, with its own viral databases: ${enum}."`
 	Viral            int           `group:"Viral tenants" default:"1" json:"viral" help:"Number of viral databases in each phase."`
@@ -60,19 +61,29 @@ type noisy struct {
 	cluster *client.Cluster
 	runaway *app.Runaway
 	kinds   []app.RunawayKind
+	// viralDetail, if not nil, also records the viral operations.
+	viralDetail *report.Series
 
 	// The other name lists partition names. viralNames is ordered by phase, and runawayNames by kind.
 	names, viralNames, runawayNames, steadyNames, idleNames []string
 }
 
-// RunNoisy runs the noisy test.
-func RunNoisy(ctx context.Context, environment Environment, options NoisyOptions) (*report.Report, error) {
+func newNoisy(g *generator, options NoisyOptions) (*noisy, error) {
 	kinds, err := app.FindRunawayKinds(options.RunawayKinds)
 	if err := cmp.Or(options.validate(), err); err != nil {
 		return nil, err
 	}
-	n := &noisy{generator: newGenerator("noisy", environment, options.Options, options), options: options, runaway: app.NewRunaway(options.RunawayRows), kinds: kinds}
-	n.cluster, _ = environment.Target.(*client.Cluster)
+	n := &noisy{generator: g, options: options, runaway: app.NewRunaway(options.RunawayRows), kinds: kinds}
+	n.cluster, _ = g.Target.(*client.Cluster)
+	return n, nil
+}
+
+// RunNoisy runs the noisy test.
+func RunNoisy(ctx context.Context, environment Environment, options NoisyOptions) (*report.Report, error) {
+	n, err := newNoisy(newGenerator("noisy", environment, options.Options, options), options)
+	if err != nil {
+		return nil, err
+	}
 	if err := n.createDatabases(ctx); err != nil {
 		return nil, err
 	}
@@ -91,6 +102,7 @@ func (o NoisyOptions) validate() error {
 		checkRange("--quiet", o.Quiet, 0, maxPhaseDuration),
 		checkRange("--steady", o.Steady, 0, maxConnectionCount),
 		checkRange("--steady-rate", o.SteadyRate, 0, maxRate),
+		checkRange("--steady-connections", o.SteadyConnections, 1, maxPoolSize),
 		checkRange("the number of --modes", len(o.Modes), 1, len(app.ViralMixes)),
 		checkRange("--viral", o.Viral, 0, maxConnectionCount),
 		checkRange("--viral-rate", o.ViralRate, 1, maxRate),
@@ -162,18 +174,20 @@ func (n *noisy) addPhases() (boundaries []time.Duration) {
 }
 
 func (n *noisy) addSteadyTenants() (tenants []*activeTenant) {
-	series := n.recorder.AddSeries("steady")
+	series, poolWait := n.recorder.AddSeries(steadySeries), n.recorder.AddDetail("(wait for a connection)")
 	for index, name := range n.steadyNames {
-		tenant := n.newActiveTenant(name, index, steadyConnectionCount)
-		n.addTenantQueue(n.addStream(series, n.options.SteadyRate), 1, tenant, app.FullMix, nil)
+		tenant := n.newActiveTenant(name, index, n.options.SteadyConnections)
+		arrivals := n.addStream(series, n.options.SteadyRate)
+		arrivals.poolWait = poolWait
+		n.addTenantQueue(arrivals, 1, tenant, app.FullMix, nil)
 		tenants = append(tenants, tenant)
 	}
 	return tenants
 }
 
 func (n *noisy) addViralTenants(boundaries []time.Duration) (tenants []*activeTenant) {
-	series, lag := n.recorder.AddSeries("viral"), n.recorder.AddDetail("(generator lag)")
-	countPerPhase := n.getOwnCount(n.options.Viral)
+	series, lag := n.recorder.AddSeries(viralSeries), n.recorder.AddDetail("(generator lag)")
+	countPerPhase := n.options.getOwnCount(n.options.Viral)
 	for index, name := range n.viralNames {
 		phaseIndex := index / countPerPhase
 		arrivals := n.addStream(series, n.options.getHighestRate())
@@ -183,7 +197,7 @@ func (n *noisy) addViralTenants(boundaries []time.Duration) (tenants []*activeTe
 		arrivals.overloadEndTime, arrivals.reservedShare = arrivals.overloadStartTime+n.options.Overload, 1-n.options.ViralRate/arrivals.peakRate
 		tenant := n.newActiveTenant(name, index, n.options.ViralConnections)
 		mode := n.options.Modes[phaseIndex%len(n.options.Modes)]
-		n.addTenantQueue(arrivals, 1, tenant, app.ViralMixes[mode], nil)
+		n.addTenantQueue(arrivals, 1, tenant, app.ViralMixes[mode], slices.Repeat([]*report.Series{n.viralDetail}, len(app.ViralMixes[mode])))
 		if n.options.ViralBudget > 0 {
 			n.addConsumptionWatch(name, fmt.Sprintf("viral %s (%s)", name, mode), arrivals.startTime, arrivals.overloadStartTime)
 		}

@@ -28,7 +28,9 @@ type runawayTenant struct {
 }
 
 // getRunawayKindIndex returns the kind of the database at index of n.runawayNames.
-func (n *noisy) getRunawayKindIndex(index int) int { return index / n.getOwnCount(n.options.Runaways) }
+func (n *noisy) getRunawayKindIndex(index int) int {
+	return index / n.options.getOwnCount(n.options.Runaways)
+}
 
 // addRunaways lets the databases of each kind run through that kind's phases.
 func (n *noisy) addRunaways(boundaries []time.Duration) {

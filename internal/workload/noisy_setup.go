@@ -24,17 +24,17 @@ const (
 )
 
 func (n *noisy) createDatabases(ctx context.Context) error {
-	viralCount := n.getOwnCount(n.options.Viral) * len(n.options.Modes) * len(n.kinds)
+	viralCount := n.options.getOwnCount(n.options.Viral) * len(n.options.Modes) * len(n.kinds)
 	if n.options.ViralDatabase != "" {
 		n.viralNames, viralCount = slices.Repeat([]string{n.options.ViralDatabase}, viralCount), 0
 	}
-	steadyEnd := viralCount + n.getOwnCount(n.options.Steady)
-	idleEnd := steadyEnd + n.getOwnCount(n.options.Idle)
+	steadyEnd := viralCount + n.options.getOwnCount(n.options.Steady)
+	idleEnd := steadyEnd + n.options.getOwnCount(n.options.Idle)
 	err := n.retry(ctx, func(ctx context.Context) (err error) {
 		if err := n.waitForStableRanges(ctx); err != nil {
 			return err
 		}
-		n.names, err = n.chooseNames(ctx, idleEnd+n.getOwnCount(n.options.Runaways)*len(n.kinds))
+		n.names, err = n.chooseNames(ctx, idleEnd+n.options.getOwnCount(n.options.Runaways)*len(n.kinds))
 		return err
 	})
 	if err != nil {
@@ -94,7 +94,7 @@ func (n *noisy) chooseNames(ctx context.Context, count int) ([]string, error) {
 		}
 		candidates := []string{n.options.Prefix}
 		for number := firstNumber; len(candidates) < adminapi.MaxLocateNameCount; number++ {
-			candidates = append(candidates, fmt.Sprintf("%s_%d_%d", n.options.Prefix, n.GeneratorIndex, number))
+			candidates = append(candidates, fmt.Sprintf("%s_%d_%d", n.options.Prefix, n.options.GeneratorIndex, number))
 		}
 		neighbors, err := n.findNeighbors(ctx, candidates)
 		if err != nil {

@@ -30,6 +30,7 @@ type Options struct {
 	GeneratorCount int       `group:"Several machines" default:"1" json:"generator_count" help:"Number of generators, which divide the databases among them."`
 	GeneratorIndex int       `group:"Several machines" default:"0" json:"-" help:"Index of this generator, from 0."`
 	StartAt        time.Time `group:"Several machines" json:"-" placeholder:"TIME" help:"Common start of the measurement, in RFC 3339 format. Default: when ready."`
+	StartFile      string    `group:"Several machines" json:"-" type:"path" placeholder:"FILE" help:"When ready, create FILE.ready-INDEX, and wait until FILE holds a line with the value of --start-at."`
 }
 
 var prefixExpression = regexp.MustCompile(`^[a-z][a-z0-9_]{0,23}$`)

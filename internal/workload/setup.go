@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// setupTimeout limits one attempt to load, open or verify one database.
+	// setupTimeout limits one script of a load, and one attempt to create, open or verify a database.
 	setupTimeout      = 2 * time.Minute
 	setupAttemptCount = 5
 )
@@ -114,8 +114,8 @@ func (g *generator) createDatabase(ctx context.Context, definition databaseDefin
 	return g.withConnection(ctx, definition.name, func(connection *client.Connection) error {
 		for _, script := range definition.scripts {
 			connection.SetDeadline(time.Now().Add(setupTimeout))
-			if err := cmp.Or(connection.Execute(script), ctx.Err()); err != nil {
-				return err
+			if err := connection.Execute(script); err != nil || errors.Is(ctx.Err(), context.Canceled) {
+				return cmp.Or(err, ctx.Err())
 			}
 			time.Sleep(definition.scriptInterval)
 		}

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/workload/app"
@@ -132,39 +131,14 @@ func (g *generator) addTenantQueue(arrivals *stream, share float64, tenant *acti
 }
 
 // addOneShotStream schedules operations that keep no connection. Their context ends after the timeout.
-func (g *generator) addOneShotStream(name string, rate float64, operation func(context.Context, *rand.Rand) error) {
+func (g *generator) addOneShotStream(name string, rate float64, operation func(context.Context, *rand.Rand) error) *stream {
 	execute := func(ctx context.Context, random *rand.Rand) (*report.Series, error) {
 		ctx, cancel := context.WithTimeout(ctx, g.Timeout)
 		defer cancel()
 		return nil, operation(ctx, random)
 	}
 	workerCount := min(max(int(rate*oneShotLatency.Seconds()), minOneShotWorkerCount), maxOneShotWorkerCount)
-	g.addQueue(g.addStream(g.recorder.AddSeries(name), rate), 1, slices.Repeat([]executor{execute}, workerCount))
-}
-
-// addFirstQueries schedules first queries. They visit all idleCount databases before any is visited again.
-func (g *generator) addFirstQueries(idleCount int, getName func(int) string) {
-	if idleCount == 0 {
-		return
-	}
-	// Names are hashed, so consecutive indexes are spread over the key space.
-	var visitCount atomic.Int64
-	visitCount.Store(g.newRandom().Int64N(int64(idleCount)))
-	var login, hashing, join *report.Series
-	g.addOneShotStream("first query", g.FirstQueryRate, func(ctx context.Context, random *rand.Rand) error {
-		name := getName(int(visitCount.Add(1) % int64(idleCount)))
-		startTime := g.getElapsed()
-		connection, err := g.Target.Connect(ctx, name)
-		if err == nil {
-			loginEndTime := g.getElapsed()
-			err = app.NewDataset(name).RunFirstQuery(connection, random)
-			join.Record(startTime, g.getElapsed()-loginEndTime, report.Failure{})
-			hashing.Record(startTime, connection.GetHashingDuration(), report.Failure{})
-			login.Record(startTime, loginEndTime-startTime-connection.GetHashingDuration(), report.Failure{})
-			// The latency ends with the answer.
-			go connection.Close()
-		}
-		return addDatabaseName(name, err)
-	})
-	login, hashing, join = g.recorder.AddDetail("connect and log in"), g.recorder.AddDetail("client's PBKDF2"), g.recorder.AddDetail("first join")
+	arrivals := g.addStream(g.recorder.AddSeries(name), rate)
+	g.addQueue(arrivals, 1, slices.Repeat([]executor{execute}, workerCount))
+	return arrivals
 }

@@ -51,7 +51,8 @@ func startNetwork(options Options, filter *linkFilter, fail func(error)) error {
 		rule add priority 2 table local
 		rule delete priority 0
 	`, deviceName, maxPacketSize, queueCapacity)
-	for index := range options.StorageNodes {
+	// The command may listen on the last port.
+	for index := range options.StorageNodes + 1 {
 		script += fmt.Sprintf("rule add priority 1 iif lo sport %d table 1\nrule add priority 1 iif lo dport %[1]d table 1\n", devcluster.GetStoragePort(basePort, index))
 	}
 	command := exec.Command("ip", "-batch", "-")

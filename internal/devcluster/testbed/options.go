@@ -15,22 +15,27 @@ import (
 // basePort is below the ephemeral ports, so that no TCP connection is opened from a storage node's port.
 const basePort = 5432
 
-// Options define the command-line flags.
-type Options struct {
+// ClusterOptions define the command-line flags of a cluster without broken links.
+type ClusterOptions struct {
 	Binary         string        `type:"existingfile" placeholder:"FILE" help:"The baltradb binary of the nodes, such as that of another commit. Default: this one."`
 	StorageNodes   int           `default:"6" help:"Number of storage nodes."`
-	QueryNodes     int           `default:"40" help:"Number of query nodes."`
+	QueryNodes     int           `default:"${query_nodes=40}" help:"Number of query nodes."`
 	NodeCPUs       int           `name:"node-cpus" default:"4" help:"Most processors that each node uses."`
 	NodeMemory     string        `default:"2GiB" placeholder:"SIZE" help:"Each node's memory."`
 	DevFlag        []string      `sep:"none" placeholder:"--FLAG=VALUE" help:"Further flag for \"baltradb dev\"; repeatable."`
 	KeepDir        string        `type:"path" placeholder:"DIR" help:"Keep the cluster's data and logs in this directory. Default: a temporary one."`
 	RoundTrip      time.Duration `group:"Network" default:"3ms" help:"Delay that is added to each round trip with a storage node."`
-	NetworkThreads int           `group:"Network" default:"3" help:"Threads that forward packets."`
-	BrokenNodes    int           `group:"Network" placeholder:"N" help:"Number of random storage nodes that lose links once the cluster serves."`
-	BrokenPercent  int           `group:"Network" default:"50" help:"Percentage of the other nodes that each of them cannot reach."`
-	LossPercent    int           `group:"Network" default:"100" help:"Percentage of its packets that a broken link loses, in each direction."`
-	Seed           uint64        `group:"Network" default:"1" help:"Seed of the broken links."`
-	Command        []string      `arg:"" passthrough:"" help:"The command. Its environment has BALTRADB_DATA_DIR, so baltradb commands find the cluster."`
+	NetworkThreads int           `group:"Network" default:"${network_threads=3}" help:"Threads that forward packets."`
+}
+
+// Options define the command-line flags.
+type Options struct {
+	ClusterOptions
+	BrokenNodes   int      `group:"Network" placeholder:"N" help:"Number of random storage nodes that lose links once the cluster serves."`
+	BrokenPercent int      `group:"Network" default:"50" help:"Percentage of the other nodes that each of them cannot reach."`
+	LossPercent   int      `group:"Network" default:"100" help:"Percentage of its packets that a broken link loses, in each direction."`
+	Seed          uint64   `group:"Network" default:"1" help:"Seed of the broken links."`
+	Command       []string `arg:"" passthrough:"" help:"The command. Its environment has BALTRADB_DATA_DIR, so baltradb commands find the cluster."`
 }
 
 func (o Options) validate() error {

@@ -61,7 +61,7 @@ func Run(ctx context.Context, options Options) error {
 	if err := filter.breakLinks(peersByNode); err != nil {
 		return err
 	}
-	err = runCommand(ctx, options.Command, dataDirectory)
+	err = runCommand(ctx, options.Command, "BALTRADB_DATA_DIR="+dataDirectory, fmt.Sprint("BALTRADB_DELAYED_ADDRESS=127.0.0.1:", devcluster.GetStoragePort(basePort, options.StorageNodes)))
 	return cmp.Or(context.Cause(ctx), err)
 }
 
@@ -101,12 +101,12 @@ func startCluster(ctx context.Context, options Options, dataDirectory string) (s
 	}
 }
 
-func runCommand(ctx context.Context, arguments []string, dataDirectory string) error {
+func runCommand(ctx context.Context, arguments []string, environment ...string) error {
 	if arguments[0] == "--" && len(arguments) > 1 {
 		arguments = arguments[1:]
 	}
 	command := makeCommand(ctx, arguments[0], arguments[1:]...)
-	command.Env = append(os.Environ(), "BALTRADB_DATA_DIR="+dataDirectory)
+	command.Env = append(os.Environ(), environment...)
 	startTime, startCPUTime := time.Now(), readOwnCPUTime()
 	err := command.Run()
 	fmt.Fprintf(os.Stderr, "The network used %.2f cores, which the nodes' CPU time does not include.\n", (readOwnCPUTime()-startCPUTime).Seconds()/time.Since(startTime).Seconds())

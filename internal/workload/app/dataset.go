@@ -18,8 +18,10 @@ const (
 	// MinUserCount is the size of an idle database.
 	MinUserCount = 2
 	postsPerUser = 10
-	// usersPerScript bounds the size of a loading transaction.
-	usersPerScript = 25
+	// BytesPerUser is about the stored size of a user with its posts, its comment and their index entries.
+	BytesPerUser = 2500
+	// A load has scriptCount transactions, unless that puts their size outside these bounds.
+	scriptCount, minUsersPerScript, maxUsersPerScript = 8, 25, 250
 )
 
 // The kinds of row that have a UUID.
@@ -90,6 +92,7 @@ func NewDataset(name string) Dataset {
 // MakeScripts returns the transactions that create the schema and userCount users, with their posts and comments.
 func (d Dataset) MakeScripts(userCount int) []string {
 	var scripts []string
+	usersPerScript := min(max(userCount/scriptCount, minUsersPerScript), maxUsersPerScript)
 	for firstUser := 0; firstUser < userCount; firstUser += usersPerScript {
 		scripts = append(scripts, d.makeInserts(firstUser, min(userCount, firstUser+usersPerScript)))
 	}

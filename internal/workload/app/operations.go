@@ -74,7 +74,11 @@ func (t *Tenant) getUser(connection *client.Connection, random *rand.Rand) error
 }
 
 func (t *Tenant) getUserByEmail(connection *client.Connection, random *rand.Rand) error {
-	row := t.makeUserRow(PickZipf(random, len(t.users)))
+	return t.findUserByEmail(connection, PickZipf(random, len(t.users)))
+}
+
+func (t *Tenant) findUserByEmail(connection *client.Connection, user int) error {
+	row := t.makeUserRow(user)
 	return expectRows(connection, client.Rows{{row[0], t.Name}}, "SELECT id, profile ->> 'site' FROM users WHERE email = $1", row[1])
 }
 
@@ -86,8 +90,11 @@ func (t *Tenant) getPost(connection *client.Connection, random *rand.Rand) error
 
 func (t *Tenant) listPosts(connection *client.Connection, random *rand.Rand) error {
 	user := PickZipf(random, len(t.users))
+	return t.listPostsBefore(connection, user, (user+1)*postsPerUser-random.IntN(postsPerUser))
+}
+
+func (t *Tenant) listPostsBefore(connection *client.Connection, user, cursor int) error {
 	firstPost := user * postsPerUser
-	cursor := firstPost + postsPerUser - random.IntN(postsPerUser)
 	var expected client.Rows
 	for post := cursor - 1; post >= max(firstPost, cursor-postPageSize); post-- {
 		expected = append(expected, []string{t.makePostID(post), t.makeTitle(post)})
@@ -111,9 +118,12 @@ func (d Dataset) RunFirstQuery(connection *client.Connection, random *rand.Rand)
 	return d.joinPostWithAuthor(connection, random.IntN(MinUserCount*postsPerUser))
 }
 
-// listComments expects, at each position, a comment at least as new as the acknowledged one of that rank.
 func (t *Tenant) listComments(connection *client.Connection, random *rand.Rand) error {
-	post := PickZipf(random, len(t.posts))
+	return t.listCommentsOfPost(connection, PickZipf(random, len(t.posts)))
+}
+
+// listCommentsOfPost expects, at each position, a comment at least as new as the acknowledged one of that rank.
+func (t *Tenant) listCommentsOfPost(connection *client.Connection, post int) error {
 	state := &t.posts[post]
 	state.mutex.Lock()
 	minimums := state.newestComments

@@ -1,6 +1,10 @@
 package client
 
-import "github.com/jackc/pgx/v5/pgconn"
+import (
+	"crypto/tls"
+
+	"github.com/jackc/pgx/v5/pgconn"
+)
 
 // MakeConfig returns the settings of a connection to the named database through the first query node.
 func (c *Cluster) MakeConfig(name string) *pgconn.Config { return c.MakeNodeConfig(0, name) }
@@ -17,4 +21,10 @@ func (p *PostgreSQL) MakeConfig(name string) *pgconn.Config {
 	config := p.config.Copy()
 	config.Database = name
 	return config
+}
+
+// SetTLSConfig makes later connections use TLS.
+func (p *PostgreSQL) SetTLSConfig(tlsConfig *tls.Config) {
+	p.config.TLSConfig = tlsConfig.Clone()
+	p.config.TLSConfig.ServerName = p.config.Host
 }

@@ -39,13 +39,13 @@ type Connection struct {
 
 // connect opens a connection whose deadline is that of ctx.
 func connect(ctx context.Context, sockets network.Network, config pgconn.Config) (*Connection, error) {
-	connection := &Connection{statementNames: map[string]string{}}
-	config.DialFunc, config.BuildFrontend = makeDialFunc(sockets), connection.login.buildFrontend
+	connection := &Connection{statementNames: map[string]string{}, login: loginObserver{dial: makeDialFunc(sockets)}}
+	config.DialFunc, config.BuildFrontend = connection.login.dialSocket, connection.login.buildFrontend
 	wire, err := pgconn.ConnectConfig(ctx, &config)
 	if err != nil {
 		return nil, err
 	}
-	connection.wire, connection.login.isLoggedIn = wire, true
+	connection.wire, connection.login.times.Ready = wire, time.Now()
 	deadline, _ := ctx.Deadline()
 	connection.SetDeadline(deadline)
 	return connection, nil

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	scrapeTimeout = 900 * time.Millisecond
+	scrapeTimeout = 2 * time.Second
 	// ticksPerSecond is Linux's USER_HZ.
 	ticksPerSecond = 100
 )

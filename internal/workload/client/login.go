@@ -1,22 +1,41 @@
 package client
 
 import (
+	"context"
 	"encoding/binary"
 	"io"
+	"net"
 	"runtime"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/baltra/baltradb/internal/network"
 )
 
-// loginObserver lies between the driver and its socket, and measures the driver's PBKDF2.
+// LoginTimes are the ends of the steps of a login, in their order. Those of the SCRAM exchange are zero if there was none.
+type LoginTimes struct {
+	// Connect ends the TCP handshake, and TLS the TLS handshake, if any.
+	Connect, TLS time.Time
+	// Startup is the server's first message, Challenge its SCRAM challenge, Proof the end of the client's PBKDF2, and Ready the end of the login.
+	Startup, Challenge, Proof, Ready time.Time
+}
+
+// loginObserver lies between the driver and its socket.
 type loginObserver struct {
-	reader     io.Reader
-	writer     io.Writer
-	isLoggedIn bool
-	// hashingStartTime is set between the server's SCRAM challenge and the client's proof.
-	hashingStartTime time.Time
-	hashingDuration  time.Duration
+	dial   network.DialFunc
+	reader io.Reader
+	writer io.Writer
+	times  LoginTimes
+}
+
+func (o *loginObserver) dialSocket(ctx context.Context, protocol, address string) (net.Conn, error) {
+	socket, err := o.dial(ctx, protocol, address)
+	// The driver also dials for a cancel request, on another goroutine.
+	if o.times.Ready.IsZero() {
+		o.times = LoginTimes{Connect: time.Now()}
+	}
+	return socket, err
 }
 
 func (o *loginObserver) buildFrontend(reader io.Reader, writer io.Writer) *pgproto3.Frontend {
@@ -27,8 +46,11 @@ func (o *loginObserver) buildFrontend(reader io.Reader, writer io.Writer) *pgpro
 func (o *loginObserver) Read(buffer []byte) (int, error) {
 	const codeOffset, codeEnd = 5, 9
 	size, err := o.reader.Read(buffer)
-	if !o.isLoggedIn && size >= codeEnd && buffer[0] == 'R' && binary.BigEndian.Uint32(buffer[codeOffset:]) == pgproto3.AuthTypeSASLContinue {
-		o.hashingStartTime = time.Now()
+	if o.times.Startup.IsZero() {
+		o.times.Startup = time.Now()
+	}
+	if o.times.Ready.IsZero() && size >= codeEnd && buffer[0] == 'R' && binary.BigEndian.Uint32(buffer[codeOffset:]) == pgproto3.AuthTypeSASLContinue {
+		o.times.Challenge = time.Now()
 		// This thread may have been the one that polls the network. Gosched starts another, or else the other connections
 		// would receive nothing during PBKDF2, which separate clients do not suffer.
 		runtime.Gosched()
@@ -37,11 +59,19 @@ func (o *loginObserver) Read(buffer []byte) (int, error) {
 }
 
 func (o *loginObserver) Write(data []byte) (int, error) {
-	if !o.hashingStartTime.IsZero() {
-		o.hashingDuration, o.hashingStartTime = time.Since(o.hashingStartTime), time.Time{}
+	if !o.times.Challenge.IsZero() && o.times.Proof.IsZero() {
+		o.times.Proof = time.Now()
 	}
-	return o.writer.Write(data)
+	size, err := o.writer.Write(data)
+	// The first write performs the TLS handshake.
+	if o.times.TLS.IsZero() {
+		o.times.TLS = time.Now()
+	}
+	return size, err
 }
 
-// GetHashingDuration returns the part of the login that the client spent on PBKDF2.
-func (c *Connection) GetHashingDuration() time.Duration { return c.login.hashingDuration }
+// GetLoginTimes returns the zero value for a connection of a Dialer.
+func (c *Connection) GetLoginTimes() LoginTimes { return c.login.times }
+
+// GetServerAddress returns the remote address of the socket.
+func (c *Connection) GetServerAddress() string { return c.wire.Conn().RemoteAddr().String() }

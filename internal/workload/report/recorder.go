@@ -32,6 +32,8 @@ type Recorder struct {
 type Series struct {
 	recorder *Recorder
 	name     string
+	// ExtraOperationCount is that of the series' rows. It is set before the run.
+	ExtraOperationCount int64
 
 	mutex  sync.Mutex
 	phases []Sample
@@ -63,6 +65,15 @@ func (r *Recorder) GetDuration() time.Duration {
 	return time.Duration(len(r.phaseIndexes)) * time.Second
 }
 
+func (r *Recorder) getSecond(dueTime time.Duration) int {
+	return min(int(dueTime/time.Second), len(r.phaseIndexes)-1)
+}
+
+// GetPhaseIndex returns the phase of an operation that was due at dueTime.
+func (r *Recorder) GetPhaseIndex(dueTime time.Duration) int {
+	return r.phaseIndexes[r.getSecond(dueTime)]
+}
+
 // IsPhaseEnd reports whether a phase ends at second, which is positive.
 func (r *Recorder) IsPhaseEnd(second int) bool {
 	return second == len(r.phaseIndexes) || r.phaseIndexes[second] != r.phaseIndexes[second-1]
@@ -90,17 +101,20 @@ func (r *Recorder) ObserveResidentSize(second int, size int64) {
 	phase.MaxResidentSize = max(phase.MaxResidentSize, size)
 }
 
-// AddSeries adds a series that has a timeline.
+// AddSeries is AddDetail for a series that has a timeline.
 func (r *Recorder) AddSeries(name string) *Series {
 	series := r.AddDetail(name)
 	series.seconds = make([]Sample, len(r.phaseIndexes))
 	return series
 }
 
-// AddDetail adds a series whose rows are details. It has no timeline.
+// AddDetail adds a series whose rows are details, or returns the one of that name. It has no timeline.
 func (r *Recorder) AddDetail(name string) *Series {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if index := slices.IndexFunc(r.series, func(series *Series) bool { return series.name == name }); index >= 0 {
+		return r.series[index]
+	}
 	series := &Series{recorder: r, name: name, phases: make([]Sample, len(r.report.Phases))}
 	r.series = append(r.series, series)
 	return series
@@ -108,7 +122,7 @@ func (r *Recorder) AddDetail(name string) *Series {
 
 // Record adds an operation that was due at dueTime, measured from the start of the run.
 func (s *Series) Record(dueTime, latency time.Duration, failure Failure) {
-	second := min(int(dueTime/time.Second), len(s.recorder.phaseIndexes)-1)
+	second := s.recorder.getSecond(dueTime)
 	s.mutex.Lock()
 	s.phases[s.recorder.phaseIndexes[second]].Add(latency, failure.Cause)
 	if s.seconds != nil {
@@ -175,7 +189,7 @@ func (r *Recorder) Finish() *Report {
 		for index, sample := range series.phases {
 			phase := &r.report.Phases[index]
 			if sample.Count > 0 {
-				phase.Rows = append(phase.Rows, Row{Name: series.name, IsDetail: series.seconds == nil, Sample: sample})
+				phase.Rows = append(phase.Rows, Row{Name: series.name, IsDetail: series.seconds == nil, ExtraOperationCount: series.ExtraOperationCount, Sample: sample})
 				hasOperations = true
 			}
 		}

@@ -70,6 +70,8 @@ type Row struct {
 	Name string `json:"name"`
 	// IsDetail marks a row that is not a further set of operations: a part of another row, or a diagnostic.
 	IsDetail bool `json:"is_detail,omitempty"`
+	// ExtraOperationCount is what each success adds to the phase's operations beyond the one that a row counts, such as the later statements of a page.
+	ExtraOperationCount int64 `json:"extra_operation_count,omitempty"`
 	// Throughput is in successful operations per second.
 	Throughput float64 `json:"throughput"`
 	Sample
@@ -164,6 +166,7 @@ func (r *Report) computeSummaries() {
 			row := &phase.Rows[rowIndex]
 			row.ComputePercentiles()
 			row.Throughput = float64(row.Count-row.ErrorCount) / float64(max(1, phase.EndSecond-phase.StartSecond))
+			successCount += row.ExtraOperationCount * (row.Count - row.ErrorCount)
 			if !row.IsDetail {
 				successCount += row.Count - row.ErrorCount
 			}

@@ -96,3 +96,8 @@ func (s *Sample) ComputePercentiles() {
 	s.P999 = s.Histogram.getPercentileMilliseconds(99.9)
 	s.Max = s.Histogram.getPercentileMilliseconds(100)
 }
+
+// GetMeanMilliseconds returns the mean latency.
+func (s *Sample) GetMeanMilliseconds() float64 {
+	return s.Histogram.getOrCreateValues().Mean() / microsecondsPerMilli
+}

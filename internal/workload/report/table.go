@@ -65,7 +65,9 @@ func (r *Report) writeWorstSeconds(writer io.Writer, phase Phase) {
 			parts = append(parts, fmt.Sprintf("%s %.1f ms", timeline.Name, worst.P99))
 		}
 	}
-	fmt.Fprintf(writer, "  p99 of the worst second: %s\n", strings.Join(parts, ", "))
+	if len(parts) > 0 {
+		fmt.Fprintf(writer, "  p99 of the worst second: %s\n", strings.Join(parts, ", "))
+	}
 }
 
 func (s *Sample) describeErrors() string {
