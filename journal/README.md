@@ -20,6 +20,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [The cost of an operation in the fleet: each mechanism by itself](fleet-cost.md)
 - [Batching updates of a hot row on the query node](hot-row-batching.md)
 - [The cost of a single-row update](single-row-update.md)
+- [Small updates of wide rows](wide-row-updates.md)
 - [One database's inserts on all of its leader's cores](parallel-inserts.md)
 - [Bulk writes: intents in chunks, resolved after the reply](bulk-writes.md)
 

@@ -468,7 +468,7 @@ func (r *remoteWrites) replaceSequences(writes []byte) []byte {
 	}
 	extended := slices.Clip(writes)
 	// Malformed writes stay as they are, and fail when they are read.
-	_ = message.VisitWrites(writes, func(key, value []byte) error {
+	_ = message.VisitWritesAndDeltas(writes, func(key, value []byte, _ bool) error {
 		if current := r.sequences[string(key)]; current != nil && !bytes.Equal(current, value) {
 			extended = message.AppendWrite(extended, key, current)
 		}

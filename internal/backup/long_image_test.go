@@ -63,6 +63,12 @@ func TestImageOutlastsTheHistoryOfItsFirstVersion(t *testing.T) {
 				database.expireEpochsBefore(latest.version)
 				database.startNextEpoch(latest.version)
 				written := rows{makeKey(8, segmentCount): "behind", makeKey(8, segmentCount+10): "", makeKey(11, rowCount-segmentCount): "ahead"}
+				// These are logged as deltas, which the image precedes, follows or omits.
+				for _, key := range []string{makeKey(8, 9), makeKey(10, rowCount-1), makeKey(11, 0)} {
+					if value := database.expected[key]; value != "" && written[key] == "" {
+						written[key] = fmt.Sprint(segmentCount, value)
+					}
+				}
 				if segmentCount == 2 {
 					latest = database.commitRows(written, 10)
 				} else {

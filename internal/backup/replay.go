@@ -8,10 +8,12 @@ import (
 	"math"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/idlesync"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/delta"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient/recordstore"
 )
@@ -27,6 +29,15 @@ const (
 
 // errStopped ends a visit early.
 var errStopped = errors.New("visit was stopped")
+
+var deltaTag = recordstore.Tag{Flags: 1}
+
+// keyWrites holds the last whole value that the changes give a key, if hasValue is set, and the deltas after it.
+type keyWrites struct {
+	key, value []byte
+	hasValue   bool
+	deltas     [][]byte
+}
 
 // position is a point in a database's history: after the changes that are at or below both its version and its time.
 type position struct {
@@ -133,7 +144,12 @@ func (r *replay) loadChanges(ctx context.Context, target position) error {
 	r.liveSpans = []keys.Span{keys.RelativeSpan}
 	return r.visitChain(ctx, target, func(_ int, change *message.Change) error {
 		r.drops = append(r.drops, change.Drops...)
-		return message.VisitWrites(change.Writes, func(key, value []byte) error { return r.writes.Add(key, value, recordstore.Tag{}) })
+		return message.VisitWritesAndDeltas(change.Writes, func(key, value []byte, isDelta bool) error {
+			if isDelta {
+				return r.writes.Add(key, value, deltaTag)
+			}
+			return r.writes.Add(key, value, recordstore.Tag{})
+		})
 	})
 }
 
@@ -149,68 +165,91 @@ func (r *replay) applyDrops() (err error) {
 // mergeImage emits the base image with the last write of each key.
 func (r *replay) mergeImage(ctx context.Context) error {
 	// written holds the next keys of r.writes, and remaining the keys beyond those.
-	var written []recordstore.Record
+	var written []keyWrites
 	remaining := keys.RelativeSpan
 	// emitWrites emits the writes up to key, and reports whether key has one.
-	emitWrites := func(key []byte) (isWritten bool, err error) {
+	emitWrites := func(key, imageValue []byte) (isWritten bool, err error) {
 		for err == nil && !isWritten {
 			if len(written) == 0 && !remaining.IsEmpty() {
 				written, err = r.readWrites(&remaining)
 				continue
-			} else if len(written) == 0 || bytes.Compare(written[0].GetKey(), key) > 0 {
+			} else if len(written) == 0 || bytes.Compare(written[0].key, key) > 0 {
 				break
 			}
-			isWritten, err = bytes.Equal(written[0].GetKey(), key), r.emitPair(written[0].GetKey(), written[0].GetValue())
-			written = written[1:]
+			if isWritten = bytes.Equal(written[0].key, key); isWritten && !written[0].hasValue {
+				written[0].value = imageValue
+			}
+			err, written = r.emitKeyWrites(&written[0]), written[1:]
 		}
 		return isWritten, err
 	}
 	err := r.visitExtent(ctx, 0, func(part *message.Change) error {
 		return message.VisitWrites(part.Writes, func(key, value []byte) error {
-			if isWritten, err := emitWrites(key); isWritten || err != nil {
+			if isWritten, err := emitWrites(key, value); isWritten || err != nil {
 				return err
 			}
 			return r.emitPair(key, value)
 		})
 	})
 	if err == nil {
-		_, err = emitWrites(keys.RelativeSpan.End)
+		_, err = emitWrites(keys.RelativeSpan.End, nil)
 	}
 	return err
 }
 
-// readWrites returns the last write of each of the first keys in span, and removes those keys from span.
-func (r *replay) readWrites(span *keys.Span) (records []recordstore.Record, err error) {
+// readWrites returns the writes of the first keys in span, and removes those keys from span.
+func (r *replay) readWrites(span *keys.Span) (written []keyWrites, err error) {
 	size, next := 0, span.End
 	err = r.writes.Iterate(*span, false, func(record recordstore.Record) (bool, error) {
-		if last := len(records) - 1; last >= 0 && bytes.Equal(records[last].GetKey(), record.GetKey()) {
-			records[last] = record
-			return true, nil
-		} else if size >= 4*replayBatchSize {
-			next = record.GetKey()
-			return false, nil
+		if key := record.GetKey(); len(written) == 0 || !bytes.Equal(written[len(written)-1].key, key) {
+			if size >= 4*replayBatchSize {
+				next = key
+				return false, nil
+			}
+			written = append(written, keyWrites{key: key})
 		}
-		records, size = append(records, record), size+len(record.GetKey())+len(record.GetValue())
+		if last := &written[len(written)-1]; record.GetTag() == deltaTag {
+			last.deltas = append(last.deltas, record.GetValue())
+		} else {
+			*last = keyWrites{key: record.GetKey(), value: record.GetValue(), hasValue: true}
+		}
+		size += len(record)
 		return true, nil
 	})
 	span.Start = next
-	return records, err
+	return written, err
 }
 
-// emitPair omits a deleted or dropped key.
-func (r *replay) emitPair(key, value []byte) error {
-	if len(r.drops) > 0 && len(value) > 0 {
-		if keys.CatalogSpan.Contains(key) {
-			r.catalogPairs = append(r.catalogPairs, kv.Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
-		} else if err := r.applyDrops(); err != nil {
-			return err
-		}
+func (r *replay) emitKeyWrites(written *keyWrites) error {
+	if value, isValid := delta.ApplyChecked(written.value, written.deltas); isValid {
+		return r.emitPair(written.key, value)
+	}
+	// An image omits the keys of a span that its changes drop.
+	if isLive, err := r.advanceToKey(written.key); err != nil || !isLive {
+		return err
+	}
+	return fmt.Errorf("%w: the backup lacks the value that the changes of the key %x update", codec.ErrMalformed, written.key)
+}
+
+// advanceToKey reports whether no change has dropped key. The keys of its calls ascend.
+func (r *replay) advanceToKey(key []byte) (isLive bool, err error) {
+	if len(r.drops) > 0 && !keys.CatalogSpan.Contains(key) {
+		err = r.applyDrops()
 	}
 	for len(r.liveSpans) > 0 && bytes.Compare(r.liveSpans[0].End, key) <= 0 {
 		r.liveSpans = r.liveSpans[1:]
 	}
-	if len(value) == 0 || len(r.liveSpans) == 0 || bytes.Compare(key, r.liveSpans[0].Start) < 0 {
+	return len(r.liveSpans) > 0 && bytes.Compare(key, r.liveSpans[0].Start) >= 0, err
+}
+
+// emitPair omits a deleted or dropped key.
+func (r *replay) emitPair(key, value []byte) error {
+	if len(value) == 0 {
 		return nil
+	} else if isLive, err := r.advanceToKey(key); err != nil || !isLive {
+		return err
+	} else if len(r.drops) > 0 {
+		r.catalogPairs = append(r.catalogPairs, kv.Pair{Key: bytes.Clone(key), Value: bytes.Clone(value)})
 	}
 	r.batch = append(r.batch, kv.Pair{Key: key, Value: value})
 	if r.batchSize += len(key) + len(value); r.batchSize < replayBatchSize {

@@ -1,6 +1,7 @@
 package kvclient_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"sync"
@@ -192,8 +193,11 @@ func TestWriteVolumeBoundsReplacedRows(t *testing.T) {
 		cluster := storagetest.NewCluster(t)
 		database := cluster.AddDatabase("test")
 		setBudget(t, cluster, 1e9, 1e9, budgetSize)
+		var replacementCount byte
 		replaceRows := func(txn kv.Txn) error {
-			return errors.Join(txn.Put(makeKey(1), make([]byte, rowSize)), txn.Put(makeKey(2), make([]byte, rowSize)))
+			replacementCount++
+			row := bytes.Repeat([]byte{replacementCount}, rowSize)
+			return errors.Join(txn.Put(makeKey(1), row), txn.Put(makeKey(2), row))
 		}
 		begun := beginTxn(database, true)
 		require.NoError(t, errors.Join(begun.Put(makeKey(3), make([]byte, budgetSize*9/10)), begun.Check(ctx)))

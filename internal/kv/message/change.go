@@ -37,7 +37,7 @@ type Change struct {
 	Time  int64
 	Kind  ChangeKind
 	Drops []keys.Span
-	// Writes is a sequence of results of AppendWrite.
+	// Writes is a sequence of results of AppendWrite and AppendDelta.
 	Writes []byte
 }
 
@@ -73,17 +73,36 @@ func AppendWrites(buffer []byte, mutations []Mutation) []byte {
 	return buffer
 }
 
-// VisitWrites calls visit for each element of a Change.Writes, until it fails.
-func VisitWrites(writes []byte, visit func(key, value []byte) error) error {
+// AppendDelta is AppendWrite for a result of delta.MakeChecked. An empty key marks it.
+func AppendDelta(buffer, key, delta []byte) []byte {
+	return AppendWrite(codec.AppendBytes(buffer, ""), key, delta)
+}
+
+// VisitWritesAndDeltas calls visit for each element of a Change.Writes, until it fails.
+func VisitWritesAndDeltas(writes []byte, visit func(key, value []byte, isDelta bool) error) error {
 	for decoder := codec.NewDecoder(writes); decoder.HasMore(); {
-		key, value := decoder.ReadBytes(), decoder.ReadBytes()
-		if key == nil || decoder.Err() != nil {
+		key := decoder.ReadBytes()
+		isDelta := key == nil
+		if isDelta {
+			key = decoder.ReadBytes()
+		}
+		if value := decoder.ReadBytes(); key == nil || decoder.Err() != nil {
 			return codec.ErrMalformed
-		} else if err := visit(key, value); err != nil {
+		} else if err := visit(key, value, isDelta); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// VisitWrites is VisitWritesAndDeltas for writes that must have no delta.
+func VisitWrites(writes []byte, visit func(key, value []byte) error) error {
+	return VisitWritesAndDeltas(writes, func(key, value []byte, isDelta bool) error {
+		if isDelta {
+			return codec.ErrMalformed
+		}
+		return visit(key, value)
+	})
 }
 
 // ReadChanges returns the header, the BackupState, and the next changes above After that the backup lacks. The response's

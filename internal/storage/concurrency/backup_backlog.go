@@ -92,6 +92,7 @@ func (a *attempt) addToBacklogLocked(pending *proposal, change *message.Change) 
 			size += len(mutation.Key) + len(mutation.Value)
 		}
 	}
+	size -= pending.omittedSize
 	if backlog.addChange(change.Version, size) || backlog.size > roundUpSize(backlog.size-size) {
 		a.updateNodeBacklogLocked()
 	}

@@ -126,7 +126,8 @@ func (a *attempt) commit(commit *message.Commit) error {
 		return err
 	}
 	sizeDelta := a.getSizeDelta(commit.Mutations)
-	commit.WrittenSize = 0
+	deltas, omittedSize := a.makeLoggedDeltas(commit.Mutations)
+	commit.WrittenSize = -int64(omittedSize)
 	for index := range commit.Mutations {
 		commit.WrittenSize += commit.Mutations[index].GetWrittenSize()
 	}
@@ -145,8 +146,8 @@ func (a *attempt) commit(commit *message.Commit) error {
 			}
 			return err
 		},
-		returnsValue: commit.ReturnsValue,
-		undos:        make([][]byte, len(commit.Mutations)), sizeDelta: sizeDelta, usageDelta: sizeDelta,
+		returnsValue: commit.ReturnsValue, deltas: deltas, omittedSize: omittedSize,
+		undos: make([][]byte, len(commit.Mutations)), sizeDelta: sizeDelta, usageDelta: sizeDelta,
 	}
 	return a.propose(pending, newVersion, func(version kv.Version) {
 		for index := range commit.Mutations {
@@ -156,6 +157,20 @@ func (a *attempt) commit(commit *message.Commit) error {
 		}
 		a.writeDecisionLocked(pending, &commit.Decision, version)
 	})
+}
+
+// makeLoggedDeltas returns those fields of a proposal, after loadRecords.
+func (a *attempt) makeLoggedDeltas(mutations []message.Mutation) (deltas [][]byte, omittedSize int) {
+	for index := range mutations {
+		value := mutations[index].Value
+		if delta := mvcc.MakeLoggedDelta(value, &a.records[index]); delta != nil && mutations[index].IsWrite {
+			if deltas == nil {
+				deltas = make([][]byte, len(mutations))
+			}
+			deltas[index], omittedSize = delta, omittedSize+len(value)-len(delta)
+		}
+	}
+	return deltas, omittedSize
 }
 
 // assertImpliedAbsencesLocked reads the keys that loadRecords has not.

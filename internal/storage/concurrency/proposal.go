@@ -40,6 +40,9 @@ type proposal struct {
 	mutations []message.Mutation
 	// undos holds the mvcc.Record.Undo of each mutation of a one-phase commit.
 	undos [][]byte
+	// deltas is nil, or holds the result of mvcc.MakeLoggedDelta for each mutation. They are omittedSize shorter than their values.
+	deltas      [][]byte
+	omittedSize int
 	// isOnePhase is set if the mutations take effect with the command, and not as the resolution of intents.
 	isOnePhase bool
 	// checkLocked, if set, can refuse the command in the same critical section that orders it.

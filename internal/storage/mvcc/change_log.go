@@ -25,11 +25,18 @@ func appendChangeKey(buffer, databasePrefix []byte, version kv.Version) []byte {
 	return appendVersion(append(append(buffer, databasePrefix...), 0), version)
 }
 
-// LogChange logs change with the writes among mutations.
-func (w *Writer) LogChange(databasePrefix []byte, change *message.Change, mutations []message.Mutation) {
+// LogChange logs change with the writes among mutations. deltas is nil, or has the result of MakeLoggedDelta for each.
+func (w *Writer) LogChange(databasePrefix []byte, change *message.Change, mutations []message.Mutation, deltas [][]byte) {
 	space := keys.MakeHistorySpace(keys.ChangeHistory, getEpoch(change.Version))
 	w.storedKey = appendChangeKey(space.AppendKey(w.storedKey[:0], nil), databasePrefix, change.Version)
-	w.value = message.AppendWrites(change.Append(w.value[:0]), mutations)
+	w.value = change.Append(w.value[:0])
+	for index := range mutations {
+		if mutation := &mutations[index]; deltas != nil && deltas[index] != nil {
+			w.value = message.AppendDelta(w.value, mutation.Key, deltas[index])
+		} else if mutation.IsWrite {
+			w.value = message.AppendWrite(w.value, mutation.Key, mutation.Value)
+		}
+	}
 	_ = w.historyBatch.Set(w.storedKey, w.value, nil)
 }
 

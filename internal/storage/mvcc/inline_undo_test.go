@@ -25,7 +25,7 @@ func TestInlineUndoRestoresEveryCoveredVersion(t *testing.T) {
 			version := record.Version + kv.Version(rapid.IntRange(1, 1000).Draw(t, "versionStep"))
 			encoded := (&Record{Version: version, Value: value, Undo: appendUndo(nil, value, version, &record)}).append(nil)
 			require.NoError(t, record.decode(encoded))
-			require.LessOrEqual(t, len(record.Undo), maxInlineUndoSize)
+			require.LessOrEqual(t, len(record.Undo), getMaxUndoSize(len(record.Value)))
 			if len(record.Undo) == 0 {
 				covered = nil
 			}

@@ -13,7 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-const undoSpaceSize = 4 << 10
+const undoSpaceSize = 8 << 10
 
 // A value from minLargeValueSize on costs half as much again if it moves no record to history, whose price otherwise covers the
 // copy in the change log.
@@ -80,7 +80,7 @@ func (w *Writer) SetRecord(key []byte, record *Record) {
 // Undo, which stays valid, or else moves the previous record to history.
 func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record) (undo []byte) {
 	if previous.Exists() && len(value) > 0 {
-		if cap(w.undoSpace) < 2*maxInlineUndoSize {
+		if cap(w.undoSpace) < 2*getMaxUndoSize(len(value)) {
 			w.undoSpace = make([]byte, 0, undoSpaceSize)
 		}
 		undo = appendUndo(w.undoSpace, value, version, previous)
