@@ -21,7 +21,7 @@ const (
 	stepInfix, slowestInfix = ", all: ", ", slowest 1%: "
 )
 
-// firstQuerySteps partition a first query's latency. The server reads the database's header in "startup", and checks the proof in "SCRAM".
+// firstQuerySteps partition a first query's latency. "startup" needs only the query node. "SCRAM" and "query" each wait for storage once.
 var firstQuerySteps = [...]string{"connect", "TLS", "startup", "SCRAM", "client's PBKDF2", "query"}
 
 // firstQueryTrace describes a successful first query.

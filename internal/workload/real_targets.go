@@ -70,7 +70,13 @@ func (r realResult) listTargets() []realTarget {
 	if cpuPerOperation == 0 {
 		cpuPerOperation = math.NaN()
 	}
+	parameters, _ := r.Parameters.(map[string]any)
+	expectedCount, isMerged := parameters["generator_count"].(float64)
+	if !isMerged {
+		expectedCount = math.NaN()
+	}
 	return []realTarget{
+		{"generators without a report", expectedCount - float64(r.GeneratorCount), 0, ""},
 		{"first query p99", r.getNoisyP99(firstQuerySeries), latencyLimit, " ms"},
 		{"  in a noisy range", r.getNoisyP99(neighborSeries), latencyLimit, " ms"},
 		{"  the worse, over the null server's", firstQueryP99 / r.getNoisyP99(nullSeries), 1.25, "x"},
@@ -113,7 +119,7 @@ func WriteRealSummary(output io.Writer, merged *report.Report) error {
 			fmt.Fprintln(writer)
 		}
 	}
-	fmt.Fprintf(writer, "\nTARGET (%d generators)\tRESULT\tLIMIT\n", merged.GeneratorCount)
+	fmt.Fprintln(writer, "\nTARGET\tRESULT\tLIMIT")
 	for _, target := range result.listTargets() {
 		value, verdict := fmt.Sprintf("%.4g%s", target.value, target.unit), "met"
 		if math.IsNaN(target.value) {

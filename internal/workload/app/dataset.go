@@ -19,7 +19,7 @@ const (
 	MinUserCount = 2
 	postsPerUser = 10
 	// BytesPerUser is about the stored size of a user with its posts, its comment and their index entries.
-	BytesPerUser = 2500
+	BytesPerUser = 1750
 	// A load has scriptCount transactions, unless that puts their size outside these bounds.
 	scriptCount, minUsersPerScript, maxUsersPerScript = 8, 25, 250
 )

@@ -3,6 +3,7 @@
 package nullserver
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"fmt"
@@ -23,8 +24,6 @@ const (
 	peerTimeout    = 5 * time.Second
 	// maxIdlePeerCount bounds the open connections to peers that no client is using.
 	maxIdlePeerCount = 64
-	// A query node waits for storage this often in a login, and in the first query's join.
-	loginRoundTripCount, queryRoundTripCount = 1, 2
 )
 
 // NewTarget returns a client of the null server at address. A nil tlsConfig means plaintext.
@@ -95,11 +94,12 @@ func (s *server) answerMessage(ctx context.Context, backend *pgproto3.Backend, c
 	var authenticationType uint32
 	switch received := received.(type) {
 	case *pgproto3.StartupMessage:
-		authenticationType, err = pgproto3.AuthTypeSASL, s.callPeer(ctx, loginRoundTripCount)
+		authenticationType = pgproto3.AuthTypeSASL
 		backend.Send(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{"SCRAM-SHA-256"}})
 	case *pgproto3.SASLInitialResponse:
 		authenticationType = pgproto3.AuthTypeSASLContinue
 		response, err = conversation.Step(string(received.Data))
+		err = cmp.Or(err, s.callPeer(ctx))
 		backend.Send(&pgproto3.AuthenticationSASLContinue{Data: []byte(response)})
 	case *pgproto3.SASLResponse:
 		response, err = conversation.Step(string(received.Data))
@@ -109,7 +109,7 @@ func (s *server) answerMessage(ctx context.Context, backend *pgproto3.Backend, c
 	case *pgproto3.Parse, *pgproto3.Bind, *pgproto3.Describe, *pgproto3.Execute:
 		return nil
 	case *pgproto3.Sync:
-		err = s.callPeer(ctx, queryRoundTripCount)
+		err = s.callPeer(ctx)
 		backend.Send(&pgproto3.EmptyQueryResponse{})
 		backend.Send(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 	default:
@@ -123,8 +123,8 @@ func (s *server) answerMessage(ctx context.Context, backend *pgproto3.Backend, c
 	return backend.Flush()
 }
 
-// callPeer makes roundTripCount round trips on a connection that stays open, as those between nodes do.
-func (s *server) callPeer(ctx context.Context, roundTripCount int) (err error) {
+// callPeer makes one round trip on a connection that stays open. A query node makes one to storage in a login, and one in the join.
+func (s *server) callPeer(ctx context.Context) (err error) {
 	if len(s.peerAddresses) == 0 {
 		return nil
 	}
@@ -137,11 +137,9 @@ func (s *server) callPeer(ctx context.Context, roundTripCount int) (err error) {
 		}
 	}
 	connection.SetDeadline(time.Now().Add(peerTimeout))
-	for range roundTripCount {
-		if _, err := connection.Query(""); err != nil {
-			connection.Close()
-			return err
-		}
+	if _, err := connection.Query(""); err != nil {
+		connection.Close()
+		return err
 	}
 	select {
 	case s.idlePeers <- connection:
