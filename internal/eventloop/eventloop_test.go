@@ -21,8 +21,7 @@ import (
 
 func init() { eventloop.SetMode(eventloop.ModeAlways) }
 
-// startTask runs serve in a task with one end of a connection, and returns the other end. The test waits for serve.
-func startTask(t *testing.T, serve func(*eventloop.Task, *rawio.Conn)) net.Conn {
+func connectPair(t *testing.T) (net.Conn, *rawio.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
@@ -30,6 +29,12 @@ func startTask(t *testing.T, serve func(*eventloop.Task, *rawio.Conn)) net.Conn 
 	require.NoError(t, err)
 	server, err := rawio.Listener{Listener: listener}.Accept()
 	require.NoError(t, err)
+	return client, server.(*rawio.Conn)
+}
+
+// startTask runs serve in a task with one end of a connection, and returns the other end. The test waits for serve.
+func startTask(t *testing.T, serve func(*eventloop.Task, *rawio.Conn)) net.Conn {
+	client, server := connectPair(t)
 	finished := make(chan struct{})
 	t.Cleanup(func() {
 		client.Close()
@@ -38,8 +43,8 @@ func startTask(t *testing.T, serve func(*eventloop.Task, *rawio.Conn)) net.Conn 
 	go eventloop.Run(func(task *eventloop.Task) {
 		defer close(finished)
 		defer server.Close()
-		server.(*rawio.Conn).SetReader(task)
-		serve(task, server.(*rawio.Conn))
+		server.SetReader(task)
+		serve(task, server)
 	})
 	return client
 }

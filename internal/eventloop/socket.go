@@ -106,9 +106,13 @@ func (s *Socket) Read(operation func(descriptor uintptr) (isDone bool)) error {
 
 // WaitForInput spares a Read the system call that would find nothing. The last Read must have left no input.
 func (s *Socket) WaitForInput() {
-	if !s.isHungUp.Load() && !s.isClosed.Load() && !s.input.isExpired() && !s.input.ready.isSet.Load() {
+	if !s.mayHaveInput() {
 		s.input.ready.waitAsTask(context.Background(), s.task)
 	}
+}
+
+func (s *Socket) mayHaveInput() bool {
+	return s.isHungUp.Load() || s.isClosed.Load() || s.input.isExpired() || s.input.ready.isSet.Load()
 }
 
 // Write implements syscall.RawConn.

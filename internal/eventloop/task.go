@@ -2,7 +2,6 @@ package eventloop
 
 import (
 	"context"
-	"iter"
 	"sync/atomic"
 	"time"
 
@@ -17,15 +16,19 @@ const (
 	stateRunnable
 )
 
-// Task is a coroutine. It is attached while a worker runs it. Otherwise it is detached, and behaves as an ordinary goroutine
+// Task runs on a coroutine. It is attached while a worker runs it. Otherwise it is detached, and behaves as an ordinary goroutine
 // until it next waits for the input of its Socket. Only the task itself calls its methods. The zero value stands for a goroutine that
 // never attaches.
 type Task struct {
-	// The yielded value is true in YieldToBatch.
-	next      func() (isWriter, isAlive bool)
-	yield     func(isWriter bool) bool
-	goroutine uintptr
+	// coroutine is nil, and goroutine is zero, while the task is suspended.
+	coroutine *coroutine
+	goroutine atomic.Uintptr
 	state     atomic.Int32
+	usesPool  bool
+	// body is the function that runs next, after a wait for awaitedSocket or inputWaiter if one is set.
+	body          func(*Task)
+	awaitedSocket *Socket
+	inputWaiter   InputWaiter
 	// worker is the last that has run the task.
 	worker                       *worker
 	isThreadLocked, isDispatcher bool
@@ -38,36 +41,20 @@ type Task struct {
 func getGoroutine() uintptr
 
 // Run calls body in a new task, which starts detached. It returns when body has returned or has first attached.
-func Run(body func(*Task)) {
-	t := new(Task)
-	t.next, _ = iter.Pull(func(yield func(bool) bool) {
-		t.yield, t.goroutine = yield, getGoroutine()
-		body(t)
-		if t.watchedContext != nil {
-			t.stopWatching()
-		}
-	})
-	if _, isAlive := t.next(); isAlive {
-		t.finishYield()
-	}
-}
+func Run(body func(*Task)) { (&Task{body: body, coroutine: newCoroutine()}).runDetached() }
+
+// RunPooled is Run on reused coroutines, and its task may be suspended. The whole process shares those, so a simulation must not call it.
+func RunPooled(body func(*Task)) { (&Task{body: body, usesPool: true}).runDetached() }
 
 // findAttachedTask returns the calling goroutine's task if that is attached, and otherwise nil.
 func findAttachedTask() *Task {
 	goroutine := getGoroutine()
 	for index := range processLoop.usedWorkerCount.Load() {
-		if t := processLoop.workers[index].task.Load(); t != nil && t.goroutine == goroutine {
+		if t := processLoop.workers[index].task.Load(); t != nil && t.goroutine.Load() == goroutine {
 			return t
 		}
 	}
 	return nil
-}
-
-// finishYield runs on the goroutine that has resumed t. Only then may another resume it.
-func (t *Task) finishYield() {
-	if !t.state.CompareAndSwap(stateRunning, stateParked) {
-		processLoop.enqueue(t)
-	}
 }
 
 // wake ends the current or the next park. It is safe for concurrent use.
@@ -78,13 +65,22 @@ func (t *Task) wake() {
 }
 
 // park returns after a wake, attached.
-func (t *Task) park() { t.yield(false) }
+func (t *Task) park() { t.coroutine.yield(yieldPark) }
 
 // YieldToBatch precedes a write. An attached task continues when the others of its batch have run, and their requests are sent.
-func (t *Task) YieldToBatch() {
+func (t *Task) YieldToBatch() { t.yieldIfAttached(yieldWrite) }
+
+// YieldToBatchEnd lets the other tasks of an attached caller's batch run. The caller's next request is sent with theirs.
+func YieldToBatchEnd() {
+	if t := findAttachedTask(); t != nil {
+		t.yieldIfAttached(yieldBatchEnd)
+	}
+}
+
+func (t *Task) yieldIfAttached(reason yieldReason) {
 	if t.worker != nil && t.worker.task.Load() == t && !t.isThreadLocked {
 		t.state.Store(stateRunnable)
-		t.yield(true)
+		t.coroutine.yield(reason)
 	}
 }
 

@@ -75,12 +75,15 @@ func (w *worker) runTask(t *Task) (isAttached bool) {
 	t.state.Store(stateRunning)
 	w.taskStartTime.Store(int64(w.now))
 	w.task.Store(t)
-	isWriter, isAlive := t.next()
+	reason := t.resume()
 	isAttached = w.task.CompareAndSwap(t, nil)
-	if isWriter && isAttached && !w.isWriting {
+	switch {
+	case isAttached && reason == yieldBatchEnd:
+		w.batch.push(t)
+	case isAttached && reason == yieldWrite && !w.isWriting:
 		w.writers.push(t)
-	} else if isAlive {
-		t.finishYield()
+	default:
+		t.finishYield(reason)
 	}
 	return isAttached
 }

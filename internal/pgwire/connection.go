@@ -38,9 +38,12 @@ func newFatalError(code sqlstate.Code, format string, args ...any) *sqlstate.Err
 type connection struct {
 	server *Server
 	socket net.Conn
+	// tcp is socket if the event loop can poll that, and otherwise nil.
+	tcp    *rawio.Conn
 	ticket *ingress.Ticket
 	// task is nil until the login has been admitted.
 	task               *eventloop.Task
+	resumeSession      func(*eventloop.Task)
 	startupDeadline    time.Time
 	startupPacketCount int
 	// transport is socket, or TLS over it.
@@ -84,12 +87,12 @@ func (c *connection) closeWithCause(err error) {
 	}
 }
 
-// runSession returns why the connection ended.
-func (c *connection) runSession(parameters startupParameters) (err error) {
-	for err = c.startSession(parameters); err == nil; {
-		var next message
-		if next, err = c.readStatementMessage(); err == nil {
-			err = c.handleMessage(next)
+// serveMessages continues after next and err, the result of a read between statements. It returns why the connection ended, or
+// errStageQueued.
+func (c *connection) serveMessages(next message, err error) error {
+	for err == nil {
+		if err = c.handleMessage(next); err == nil {
+			next, err = c.readStatementMessage()
 		}
 	}
 	return err
@@ -102,7 +105,7 @@ func (c *connection) reportFatalError(output []byte, cause *sqlstate.Error) {
 	if _, err := c.transport.Write(appendError(output, 'E', &fatal)); err != nil {
 		return
 	}
-	if tcp, isTCP := c.socket.(*rawio.Conn); isTCP && tcp.CloseWrite() == nil {
+	if c.tcp != nil && c.tcp.CloseWrite() == nil {
 		// A client reads the error only after it has sent the rest of its message.
 		paceInput := c.server.options.Engine.NewInputPacer()
 		_, _ = io.CopyN(io.Discard, admission.NewPacedReader(c.socket, func(size int) {
@@ -119,7 +122,24 @@ func (c *connection) readStatementMessage() (message, error) {
 	}
 	c.session.Suspend()
 	c.isIdle.Store(!c.session.IsInTransaction() && c.input.isEmpty())
-	next, err := c.waitForMessage()
+	return c.continueIdleRead(c.startIdleTimeout())
+}
+
+// continueIdleRead reads a message unless err is set, and resumes the session. If there is no input, it suspends the task instead.
+func (c *connection) continueIdleRead(err error) (next message, _ error) {
+	if err == nil && c.tcp != nil && c.input.isEmpty() {
+		c.tcp.SetNonBlocking(true)
+		err = c.input.fillPooled(c.transport)
+		c.tcp.SetNonBlocking(false)
+		if errors.Is(err, rawio.ErrWouldBlock) {
+			c.tcp.SuspendReader(c.resumeSession)
+			return next, errStageQueued
+		}
+	}
+	if err == nil {
+		next, err = c.input.readMessage(c.transport)
+	}
+	err = c.convertReadError(err)
 	c.isIdle.Store(false)
 	c.session.Resume()
 	return next, err
@@ -129,33 +149,41 @@ func (c *connection) readStatementMessage() (message, error) {
 func (c *connection) readCopyMessage() (next message, err error) {
 	next, ok := c.input.takeMessage()
 	if !ok {
-		err = c.session.Wait(func(context.Context) error { next, err = c.waitForMessage(); return err })
+		err = c.session.Wait(func(context.Context) error {
+			if err = c.startIdleTimeout(); err == nil {
+				next, err = c.input.readMessage(c.transport)
+			}
+			return c.convertReadError(err)
+		})
 	}
 	return next, err
 }
 
-func (c *connection) waitForMessage() (message, error) {
-	timeout, isInTransaction := c.session.GetIdleTimeout()
+// startIdleTimeout fails if the session has been aborted.
+func (c *connection) startIdleTimeout() error {
+	timeout, _ := c.session.GetIdleTimeout()
 	if timeout > 0 || c.hasReadDeadline {
 		c.hasReadDeadline = timeout > 0
 		_ = c.transport.SetReadDeadline(makeDeadline(timeout))
 	}
 	// A later abort ends the read, because the deadline is not set again.
-	if cause := c.session.GetFatalCause(); cause != nil {
-		return message{}, cause
+	return c.session.GetFatalCause()
+}
+
+// convertReadError replaces an expired deadline by its reason.
+func (c *connection) convertReadError(err error) error {
+	if !errors.Is(err, os.ErrDeadlineExceeded) {
+		return err
 	}
-	next, err := c.input.readMessage(c.transport)
-	switch {
-	case !errors.Is(err, os.ErrDeadlineExceeded):
-		return next, err
+	switch _, isInTransaction := c.session.GetIdleTimeout(); {
 	case c.session.GetFatalCause() != nil:
-		return next, c.session.GetFatalCause()
+		return c.session.GetFatalCause()
 	case c.server.isDraining.Load():
-		return next, errShutdown
+		return errShutdown
 	case isInTransaction:
-		return next, errIdleTransaction
+		return errIdleTransaction
 	}
-	return next, errIdleSession
+	return errIdleSession
 }
 
 // isClosedByPeer is sql.SessionOptions.IsDisconnected.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"sync"
 	"unsafe"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -37,6 +38,8 @@ type inputBuffer struct {
 	// data[start:end] is unread.
 	data       []byte
 	start, end int
+	// holder is the element of inputPool in which data returns to it, or nil.
+	holder *[]byte
 	// account and paceInput are nil before authentication.
 	account      *admission.MemoryAccount
 	paceInput    func(size int)
@@ -123,6 +126,25 @@ func (b *inputBuffer) fill(source io.Reader, size int) error {
 		}
 	}
 	return nil
+}
+
+// inputPool keeps idle connections from holding buffers.
+var inputPool = sync.Pool{New: func() any { return new(make([]byte, initialBufferSize)) }}
+
+// fillPooled reads into an empty buffer. If that fails, the buffer holds no memory.
+func (b *inputBuffer) fillPooled(source io.Reader) error {
+	if b.holder == nil {
+		b.release()
+		b.holder = inputPool.Get().(*[]byte)
+		b.data, b.start, b.end = *b.holder, 0, 0
+	}
+	err := b.fill(source, 1)
+	if err != nil {
+		*b.holder = b.data
+		inputPool.Put(b.holder)
+		b.holder, b.data = nil, nil
+	}
+	return err
 }
 
 // reserveSpace moves the unread bytes to the front of a buffer that has space after them. The buffer doubles if the last

@@ -101,6 +101,7 @@ func (s *Server) ServeTunnel(socket Tunnel, ticket *ingress.Ticket) {
 
 func (s *Server) startConnection(c *connection) {
 	c.server, c.transport = s, c.socket
+	c.tcp, _ = c.socket.(*rawio.Conn)
 	s.mutex.Lock()
 	s.connections[c] = struct{}{}
 	s.mutex.Unlock()

@@ -10,7 +10,7 @@ import (
 
 // A connection runs in up to three stages, each on a goroutine of its own: until its key exchange, until its login, and its session.
 // In between it waits for admission without a goroutine, whose stack each garbage collection would scan. See
-// journal/connection-admission.md.
+// journal/connection-admission.md. A session's stage also ends whenever it waits for its client, and the next input starts another.
 
 // errStageQueued ends a stage that has queued the next one. That may be running already, so the connection must not be accessed.
 var errStageQueued = errors.New("the connection's next stage is queued")
@@ -32,13 +32,16 @@ func (c *connection) runSafely(stage func() error) (err error) {
 	return stage()
 }
 
-// makeResumeFunc returns a callback for the admission queue, which calls run on a new goroutine.
-func (c *connection) makeResumeFunc(run func()) func(error) {
+// makeResumeFunc returns a callback for the admission queue, which calls body in a new task.
+func (c *connection) makeResumeFunc(body func(*eventloop.Task)) func(error) {
 	return func(err error) {
-		if err != nil {
+		switch {
+		case err != nil:
 			go c.closeWithCause(err)
-		} else {
-			go run()
+		case c.tcp != nil:
+			go eventloop.RunPooled(body)
+		default:
+			go body(new(eventloop.Task))
 		}
 	}
 }
@@ -48,21 +51,19 @@ func (c *connection) queueKeyExchange() error {
 	if err != nil {
 		return err
 	}
-	c.ticket.QueueKeyExchange(serverName, c.makeResumeFunc(func() { c.runStage(c.startTLS) }))
+	c.ticket.QueueKeyExchange(serverName, c.makeResumeFunc(func(*eventloop.Task) { c.runStage(c.startTLS) }))
 	return errStageQueued
 }
 
 func (c *connection) queueLogin(parameters startupParameters) error {
-	runTask := func(task *eventloop.Task) {
+	c.ticket.QueueLogin(parameters.databaseName, c.makeResumeFunc(func(task *eventloop.Task) {
 		c.task = task
-		c.runStage(func() error { return c.runSession(parameters) })
-	}
-	c.ticket.QueueLogin(parameters.databaseName, c.makeResumeFunc(func() {
-		if c.isTunnel {
-			runTask(new(eventloop.Task))
-		} else {
-			eventloop.Run(runTask)
-		}
+		c.runStage(func() error {
+			if err := c.startSession(parameters); err != nil {
+				return err
+			}
+			return c.serveMessages(c.readStatementMessage())
+		})
 	}))
 	return errStageQueued
 }

@@ -12,8 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/peer"
-	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -105,8 +105,8 @@ func (c *connection) negotiate() error {
 			return io.EOF
 		case peer.RequestCode:
 			socket, peers := c.socket, c.server.options.Engine.GetPeers()
-			if tcp, isTCP := socket.(*rawio.Conn); isTCP {
-				socket = tcp.GetTCPConn()
+			if c.tcp != nil {
+				socket = c.tcp.GetTCPConn()
 			}
 			c.isHandedOver = c.transport == c.socket && !c.isTunnel && peers != nil && peers.Accept(socket, fields.remaining)
 			return io.EOF
@@ -259,8 +259,9 @@ func (c *connection) authenticate(ctx context.Context, login *sql.Login, fields 
 func (c *connection) openSession(login *sql.Login, settings [][2]string, output []byte) error {
 	output = appendMessage(output, &pgproto3.AuthenticationOk{})
 	// Authentication is long work, so it has not used the event loop.
-	if tcp, isTCP := c.socket.(*rawio.Conn); isTCP && !c.isTunnel {
-		tcp.SetReader(c.task)
+	if c.tcp != nil {
+		c.tcp.SetReader(c.task)
+		c.resumeSession = func(*eventloop.Task) { c.runStage(func() error { return c.serveMessages(c.continueIdleRead(nil)) }) }
 	}
 	session, err := login.OpenSession(sql.SessionOptions{
 		Client: c, ClientAddress: c.socket.RemoteAddr().String(), Parameters: settings, Abort: c.abort, Coroutine: c.task,

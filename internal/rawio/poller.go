@@ -20,7 +20,7 @@ type descriptorOwner interface {
 }
 
 // SetReader lets the event loop poll c whenever that is enabled. Only reader may then read.
-func (c *Conn) SetReader(reader *eventloop.Task) { c.reader = reader }
+func (c *Conn) SetReader(reader *eventloop.Task) { c.reader, c.peek = reader, c.peekOnce }
 
 func (c *Conn) prepareTaskRead() {
 	if isEnabled := eventloop.CountRead(); isEnabled != (c.socket != nil) && c.writeMutex.TryLock() {

@@ -25,8 +25,11 @@ type Conn struct {
 	// readMutex guards read and isDrained.
 	readMutex sync.Mutex
 	// reader is nil unless the event loop may poll the connection. isDrained is set if the last read has left no input.
-	reader    *eventloop.Task
-	isDrained bool
+	reader                   *eventloop.Task
+	isDrained, isNonBlocking bool
+	// peek is peekOnce, which is bound once.
+	hasPeeked bool
+	peek      func(descriptor uintptr) (isDone bool)
 
 	// The reader replaces owner, raw and socket while it holds both mutexes. Writes hold writeMutex, and all else mutex.
 	mutex, writeMutex sync.Mutex
@@ -39,12 +42,12 @@ type Conn struct {
 
 // operation holds the argument and results of run, which is bound once so that a call allocates nothing.
 type operation struct {
-	number      uintptr
-	buffer      []byte
-	size        int
-	errorNumber syscall.Errno
-	mayWait     bool
-	run         func(descriptor uintptr) (isDone bool)
+	number              uintptr
+	buffer              []byte
+	size                int
+	errorNumber         syscall.Errno
+	mayWait, wouldBlock bool
+	run                 func(descriptor uintptr) (isDone bool)
 }
 
 // NewConn wraps connection, which must not be read or written directly afterwards.
@@ -82,7 +85,8 @@ func (o *operation) callSystem(descriptor uintptr) bool {
 		case syscall.EINTR:
 			continue
 		case syscall.EAGAIN:
-			return !o.mayWait
+			o.wouldBlock = !o.mayWait
+			return o.wouldBlock
 		default:
 			o.errorNumber = errorNumber
 		}
@@ -91,7 +95,7 @@ func (o *operation) callSystem(descriptor uintptr) bool {
 }
 
 func (o *operation) prepare(buffer []byte, mayWait bool) {
-	o.buffer, o.mayWait, o.size, o.errorNumber = buffer, mayWait, 0, 0
+	o.buffer, o.mayWait, o.wouldBlock, o.size, o.errorNumber = buffer, mayWait, false, 0, 0
 }
 
 func (o *operation) finish(name string, err error) (int, error) {
@@ -109,13 +113,18 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	}
 	c.readMutex.Lock()
 	defer c.readMutex.Unlock()
-	if c.reader != nil {
+	if c.isNonBlocking && c.isDrained {
+		c.isDrained = false
+		return 0, ErrWouldBlock
+	} else if c.reader != nil {
 		c.prepareTaskRead()
 	}
-	c.read.prepare(buffer, true)
+	c.read.prepare(buffer, !c.isNonBlocking)
 	size, err := c.read.finish("read", c.raw.Read(c.read.run))
 	c.isDrained = size > 0 && size < len(buffer)
-	if size == 0 && err == nil {
+	if c.read.wouldBlock {
+		return 0, ErrWouldBlock
+	} else if size == 0 && err == nil {
 		return 0, io.EOF
 	}
 	return size, err

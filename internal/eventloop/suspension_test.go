@@ -1,0 +1,80 @@
+package eventloop_test
+
+import (
+	"errors"
+	"io"
+	"net"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/rawio"
+)
+
+// startSuspendingEcho returns each byte in a task that is suspended whenever it has no input. readError receives the end of the task.
+func startSuspendingEcho(t *testing.T) (client net.Conn, server *rawio.Conn, readError chan error) {
+	client, server = connectPair(t)
+	t.Cleanup(func() { client.Close(); server.Close() })
+	readError = make(chan error, 1)
+	var echoInput func(*eventloop.Task)
+	echoInput = func(task *eventloop.Task) {
+		for buffer := make([]byte, 8); ; {
+			size, err := server.Read(buffer)
+			if errors.Is(err, rawio.ErrWouldBlock) {
+				server.SuspendReader(echoInput)
+				return
+			} else if err != nil {
+				readError <- err
+				return
+			}
+			eventloop.YieldToBatchEnd()
+			task.YieldToBatch()
+			_, _ = server.Write(buffer[:size])
+		}
+	}
+	go eventloop.RunPooled(func(task *eventloop.Task) {
+		server.SetReader(task)
+		server.SetNonBlocking(true)
+		echoInput(task)
+	})
+	return client, server, readError
+}
+
+var fixedModes = []eventloop.Mode{eventloop.ModeNever, eventloop.ModeAlways}
+
+func TestSuspendedTaskLosesNoInputBetweenPollers(t *testing.T) {
+	defer eventloop.SetMode(eventloop.ModeAlways)
+	var group sync.WaitGroup
+	for clientIndex := range 32 {
+		client, _, _ := startSuspendingEcho(t)
+		group.Go(func() {
+			for index := range 300 {
+				if clientIndex == 0 {
+					eventloop.SetMode(fixedModes[index/5%2])
+				}
+				exchangeByte(t, client)
+			}
+		})
+	}
+	group.Wait()
+}
+
+func TestDeadlineAndCloseResumeSuspendedTask(t *testing.T) {
+	for _, mode := range fixedModes {
+		eventloop.SetMode(mode)
+		for expected, endWait := range map[error]func(client, server net.Conn) error{
+			io.EOF:                 func(client, _ net.Conn) error { return client.Close() },
+			net.ErrClosed:          func(_, server net.Conn) error { return server.Close() },
+			os.ErrDeadlineExceeded: func(_, server net.Conn) error { return server.SetReadDeadline(time.Now().Add(5 * time.Millisecond)) },
+		} {
+			client, server, readError := startSuspendingEcho(t)
+			exchangeByte(t, client)
+			assert.NoError(t, endWait(client, server))
+			assert.ErrorIs(t, <-readError, expected, "mode %s", mode)
+		}
+	}
+}
