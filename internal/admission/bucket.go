@@ -129,6 +129,12 @@ func (b *Bucket) Admit(budget Budget, stage Stage, statementCost Cost, now time.
 	}
 }
 
+// AdmitsAllWork reports whether Admit would neither delay nor refuse work at any stage.
+func (b *Bucket) AdmitsAllWork(budget Budget, now time.Duration) bool {
+	b.Charge(budget, 0, now)
+	return float64(b.Deficit) <= budget.getBurst() && now >= b.refusingUntil
+}
+
 func (b *Bucket) admitNewWork(debt, burst, now time.Duration) Verdict {
 	switch {
 	case now < b.refusingUntil && now+debt < b.refusingUntil:

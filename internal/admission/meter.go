@@ -153,6 +153,9 @@ func (m *Meter) Step(stepCount int) error {
 	return m.check()
 }
 
+// StepCost is Step for work that has been done on this thread, and whose modelled cost is known.
+func (m *Meter) StepCost(cost Cost) error { return m.Step(int(cost / stepCost)) }
+
 // largeValueSize is the size of a value on which one call may run for many time slices.
 const largeValueSize = 64 << 10
 

@@ -86,7 +86,7 @@ func newClient(endpoint *rpc.Endpoint, identity Identity, joinAddresses []string
 func (c *Client) GetIdentity() Identity { return c.identity }
 
 // GetSender returns the data path to the cluster.
-func (c *Client) GetSender() kv.Sender { return c.router }
+func (c *Client) GetSender() *routing.Router { return c.router }
 
 // Close fails the requests in flight and stops the background work.
 func (c *Client) Close() {

@@ -49,6 +49,8 @@ type Config struct {
 	FilterDrops kv.DropFilter
 	// Flags are added to every request.
 	Flags message.Flags
+	// OpenCache, if set, returns the read cache of a database that sessions use, or nil.
+	OpenCache func(CacheSource) DatabaseCache
 }
 
 // Client implements kv.Cluster.

@@ -167,6 +167,9 @@ func (c *Client) OpenDatabase(ctx context.Context, name string, cachedSchemaVers
 	header := response.Details.Databases[0].Header
 	if !isCached || opened.incarnation != header.Incarnation {
 		opened = c.newDatabase(prefix, header.Incarnation)
+		if c.config.OpenCache != nil {
+			opened.cache = c.config.OpenCache(CacheSource{opened})
+		}
 		c.databases.Set(name, opened)
 	}
 	opened.ObserveVersion(response.Version)

@@ -20,6 +20,8 @@ type database struct {
 	incarnation kv.Version
 	// prefix is also the cluster key that addresses the home range; dataPrefix adds the incarnation.
 	prefix, dataPrefix []byte
+	// cache may be nil.
+	cache DatabaseCache
 
 	// knownVersion is a version that home has applied, and so is below that of any future commit.
 	knownVersion atomic.Uint64

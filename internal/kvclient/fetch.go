@@ -229,9 +229,15 @@ func (c *readCall) readRange(ctx context.Context, destination target, reads []kv
 		body.PrefetchHints = c.PrefetchHints.Requested
 	}
 	var response message.Response
-	if t.scans.isLongScan(body) {
+	isCached := false
+	if isOneRange {
+		isCached, err = t.readFromCache(ctx, body, &response)
+	}
+	switch {
+	case isCached:
+	case t.scans.isLongScan(body):
 		err = t.scans.callLongScan(ctx, destination, &request, body, &response)
-	} else {
+	default:
 		err = t.call(ctx, destination.clusterKey, &request, &response)
 	}
 	if err != nil {

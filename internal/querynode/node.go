@@ -26,6 +26,7 @@ import (
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/process"
+	"github.com/baltra/baltradb/internal/readcache"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -51,6 +52,9 @@ type Config struct {
 	FailureDomain string
 	// QueryMemoryLimit bounds the memory of all running queries, in bytes.
 	QueryMemoryLimit int64
+	// ReadCacheMode defaults to readcache.ModeAuto. ReadCacheSize is in bytes; zero caches nothing.
+	ReadCacheMode readcache.Mode
+	ReadCacheSize int64
 	// DisableRowBatching is sql.Options.DisableRowBatching.
 	DisableRowBatching bool
 
@@ -124,7 +128,8 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 	registry.MustRegister(prometheus.CollectorFunc(controlClient.GetSettingsCache().CollectMetrics))
 	health := &healthState{ctx: ctx}
 	sender := newTimedSender(controlClient.GetSender(), registry, health)
-	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime})
+	cache := newReadCache(ctx, config, controlClient.GetSender(), registry)
+	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime, OpenCache: cache.OpenDatabase})
 	history := config.Backup
 	history.Store, history.Client, history.Logger = clusterStore.MakeDeferredStore(catalog.SelectUnusedSpans), client, config.Logger
 	history.SaveReplicaVersions = controlClient.SaveReplicaVersions

@@ -10,7 +10,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
-	"github.com/baltra/baltradb/internal/kvclient/routing"
 	"github.com/baltra/baltradb/internal/storage/placement"
 	"github.com/baltra/baltradb/test/harness"
 )
@@ -18,7 +17,7 @@ import (
 const testSettingKey clusterconfig.Key[map[string]bool] = "test"
 
 func (c *testCluster) addToSetting(element string) error {
-	_, err := control.UpdateSetting(harness.NewContext(c.t), c.client.GetSender().(*routing.Router), testSettingKey, func(elements *map[string]bool) error {
+	_, err := control.UpdateSetting(harness.NewContext(c.t), c.client.GetSender(), testSettingKey, func(elements *map[string]bool) error {
 		if *elements == nil {
 			*elements = map[string]bool{}
 		}

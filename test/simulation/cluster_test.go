@@ -155,7 +155,7 @@ func (c *cluster) runQueryNode(target *node, process *machine.Process) error {
 	return querynode.Run(process.Context, querynode.Config{
 		SQLAddress: target.FormatAddress(sqlPort), HTTPAddress: target.FormatAddress(httpPort), FailureDomain: target.name,
 		Control: controlConfig, Backup: c.makeBackupConfig(process), Logger: logger,
-		DisableRowBatching: c.settings.DisablesRowBatching,
+		DisableRowBatching: c.settings.DisablesRowBatching, ReadCacheMode: c.settings.ReadCacheMode, ReadCacheSize: c.settings.ReadCacheSize,
 	})
 }
 

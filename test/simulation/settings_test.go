@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/baltra/baltradb/internal/readcache"
 	"github.com/baltra/baltradb/internal/storage/placement"
 )
 
@@ -14,6 +15,8 @@ type settings struct {
 	CacheSize                                                        int64
 	LogSegmentBytes, MinBulkBytes, SnapshotChunkBytes, ScanCacheSize int
 	DisablesRowBatching, DisablesInlineTasks                         bool
+	ReadCacheMode                                                    readcache.Mode
+	ReadCacheSize                                                    int64
 }
 
 // drawSettings uses zero for the production default.
@@ -36,5 +39,7 @@ func drawSettings(random *rand.Rand) settings {
 		ScanCacheSize:       chooseOne(random, 1, 8<<20),
 		DisablesRowBatching: random.IntN(4) == 0,
 		DisablesInlineTasks: random.IntN(4) == 0,
+		ReadCacheMode:       chooseOne(random, readcache.ModeAlways, readcache.ModeAlways, readcache.ModeAuto, readcache.ModeNever),
+		ReadCacheSize:       chooseOne[int64](random, 512<<10, 32<<20, 32<<20),
 	}
 }

@@ -21,6 +21,8 @@ type Read struct {
 	WaitsForResolution bool
 	// SeenAt, unless it is zero, omits each key of a point read that was written later.
 	SeenAt kv.Version
+	// SkipsPages keeps a scan that will not be repeated out of the scan cache.
+	SkipsPages bool
 
 	// The remaining fields require Request.Locker, and a database that is one range.
 	Lock kv.LockMode
@@ -52,6 +54,7 @@ func (b *Read) codeFields(c *coder) {
 	codeBool(c, 12, &b.WaitsForResolution)
 	codeBytes(c, 13, &b.KeyPredicate)
 	codeSpans(c, 15, &b.MigrationSpans)
+	codeBool(c, 16, &b.SkipsPages)
 }
 
 // CheckConditions verifies the conditions of a statement before its transaction commits. At home it returns a

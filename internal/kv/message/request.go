@@ -69,6 +69,9 @@ const (
 	TypeListDeletions    Type = 58
 	TypeMarkBackupGap    Type = 59
 	TypeAwaitBackup      Type = 60
+
+	TypeCheckStreams Type = 70
+	TypeReadStream   Type = 71
 )
 
 var bodyConstructors = [...]func() Body{
@@ -124,6 +127,9 @@ var bodyConstructors = [...]func() Body{
 	TypeListDeletions:    newBody[ListDeletions],
 	TypeMarkBackupGap:    newBody[MarkBackupGap],
 	TypeAwaitBackup:      newBody[AwaitBackup],
+
+	TypeReadStream:   newBody[ReadStream],
+	TypeCheckStreams: newBody[CheckStreams],
 }
 
 // TypeCount is above every Type that this release knows.

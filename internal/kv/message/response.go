@@ -122,6 +122,8 @@ type Response struct {
 	VoterCount int
 	// NeedsUpload is set for a commit that must not be acknowledged before an AwaitBackup, because its upload is expected to be late.
 	NeedsUpload bool
+	// StreamUpdates answers ReadStream and CheckStreams.
+	StreamUpdates []StreamUpdate
 
 	Details *Details
 }
@@ -176,6 +178,7 @@ func (r *Response) codeFields(c *coder) {
 	codeBool(c, 20, &r.IsOverWriteVolume)
 	codeInteger(c, 21, &r.VoterCount)
 	codeBool(c, 22, &r.NeedsUpload)
+	codeRecords(c, 23, &r.StreamUpdates, codeStreamUpdate)
 }
 
 func (d *Details) codeFields(c *coder) {

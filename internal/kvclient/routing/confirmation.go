@@ -83,6 +83,10 @@ func (r *Router) startConfirmation(cached *voterCache, isDeferrable bool) confir
 	if voter == nil || isDeferrable && voter.IsOnlyForUrgentReads {
 		return noConfirmation
 	}
+	return r.callVoter(cached, voter, isDeferrable)
+}
+
+func (r *Router) callVoter(cached *voterCache, voter *encodedVoter, isDeferrable bool) confirmationCall {
 	if peer := r.findPeer(voter.NodeID); peer != nil {
 		if call, err := peer.StartCall(rpc.MethodConfirm, voter.encoded, nil, isDeferrable); err == nil {
 			return confirmationCall{voter, call, r.config.Runtime.Now()}
@@ -162,9 +166,14 @@ func (d *sharedDeadline) getContext(source clock.Clock, startTime time.Duration)
 
 var confirmedReply, refusedReply = codec.AppendBool(nil, true), codec.AppendBool(nil, false)
 
+// handleConfirmation confirms a sequence of voters, or none of them.
 func (s *Server) handleConfirmation(payload []byte, replier Replier) {
 	decoder := codec.NewDecoder(payload)
-	if voter := kv.ReadConfirmingVoter(&decoder); decoder.Err() == nil && s.node.ConfirmLeader(voter) {
+	isConfirmed := decoder.HasMore()
+	for isConfirmed && decoder.HasMore() {
+		isConfirmed = s.node.ConfirmLeader(kv.ReadConfirmingVoter(&decoder))
+	}
+	if isConfirmed && decoder.Err() == nil {
 		replier.Reply(nil, confirmedReply)
 	} else {
 		replier.Reply(nil, refusedReply)

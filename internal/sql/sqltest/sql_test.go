@@ -7,6 +7,11 @@ import (
 	"github.com/cockroachdb/datadriven"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/readcache"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
 var postgresURL = flag.String("postgres", "", "run against the PostgreSQL 17 server with this superuser URL")
@@ -19,9 +24,13 @@ func TestSQL(t *testing.T) {
 			return
 		}
 		require.Equal(t, "false", flag.Lookup("rewrite").Value.String(), "expected output comes only from -postgres")
-		for name, splitIndexCount := range map[string]uint32{"packed": 0, "split": 64} {
+		for name, splitIndexCount := range map[string]uint32{"packed": 0, "cached": 0, "split": 64} {
 			t.Run(name, func(t *testing.T) {
-				node := StartNode(t)
+				cluster, options := storagetest.NewCluster(t), sql.Options{}
+				if name == "cached" {
+					options.Cluster, _ = cluster.NewCachingClient(readcache.Config{Mode: readcache.ModeAlways, Size: 64 << 20})
+				}
+				node := StartNodeWithOptions(t, cluster, options, pgwire.Options{})
 				config, err := pgconn.ParseConfig(node.CreateDatabase("sqltest"))
 				require.NoError(t, err)
 				if splitIndexCount > 0 {

@@ -97,6 +97,8 @@ func init() {
 		message.TypeListDeletions:    newHandler((*attempt).listDeletions, isBulk),
 		message.TypeMarkBackupGap:    newHandler((*attempt).markBackupGap, isWrite),
 		message.TypeAwaitBackup:      newHandler((*attempt).awaitBackup, skipsConfirm),
+
+		message.TypeReadStream: newHandler((*attempt).readStream, skipsConfirm|isBulk),
 	}
 }
 

@@ -309,6 +309,7 @@ func (p *proposal) updateView(isApplied bool) (granted []*operation) {
 			locks.Close(current.leader.server.config.Clock.Now())
 			granted = appendWoken(granted, locks.TakeWoken())
 		}
+		current.publishLocked(p)
 		current.leader.markApplied(p.version)
 		if p.onAppliedLocked != nil {
 			granted = p.onAppliedLocked(granted)

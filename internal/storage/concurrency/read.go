@@ -78,6 +78,9 @@ func (a *attempt) getPageScope() mvcc.PageScope {
 
 func (a *attempt) makeReadOptions(body *message.Read, snapshot kv.Version) (options mvcc.ReadOptions, err error) {
 	options = mvcc.ReadOptions{Snapshot: snapshot, IsLong: a.isLarge, Pages: a.getPageScope()}
+	if body.SkipsPages {
+		options.Pages.Set = nil
+	}
 	if body.Program != nil {
 		options.Selector, options.IsPacked, err = &a.selector, body.IsPacked, a.selector.Load(body.Program)
 	}

@@ -102,6 +102,7 @@ type Server struct {
 
 	tasks         taskQueue
 	throttles     throttleList
+	streams       streamTable
 	requestMemory requestMemory
 }
 
@@ -157,6 +158,8 @@ func (s *Server) Handle(clusterKey, request []byte, responder kv.Responder) {
 	switch {
 	case err != nil:
 		responder.Reply(encodeFailure(err), false)
+	case op.request.GetType() == message.TypeCheckStreams:
+		s.checkStreams(clusterKey, op.request.Body.(*message.CheckStreams), responder)
 	case isList:
 		s.config.Scheduler.Submit(&s.backgroundShare, func() { op.listDatabases(list) })
 	case prefix == nil || s.findLeader(clusterKey) == nil:

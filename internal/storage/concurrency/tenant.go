@@ -89,6 +89,9 @@ func (s *Server) evictTenant(candidate *tenant, isEvictableLocked func() bool) {
 		home.deleteStoredLocksLocked(s.config.Clock.Now())
 	} else if isEvictableLocked() {
 		delete(s.tenants, string(candidate.prefix))
+		for _, evicted := range candidate.views {
+			evicted.endStreamLocked()
+		}
 	}
 }
 

@@ -46,6 +46,8 @@ type view struct {
 	stagedLoad *stagedLoad
 	// stateToken answers message.BeginExport. Every proposal resets it to zero.
 	stateToken uint64
+	// stream is nil unless a query node follows the database's changes.
+	stream *changeStream
 	// usage includes the proposed commands.
 	usage usageRecord
 	// backup includes the proposed commands too. loggedAt is an upper bound on the versions of the change log.

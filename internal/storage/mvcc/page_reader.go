@@ -131,7 +131,9 @@ func (r *Reader) getPageValue(source *page, index int, snapshot kv.Version) ([]b
 
 // getThroughPages is Get for one of many keys.
 func (r *Reader) getThroughPages(key []byte, options *ReadOptions) ([]byte, error) {
-	if err := r.CheckIntents(keys.Span{Start: key}); err != nil {
+	if r.snapshotCopy != nil {
+		return r.getFromCopy(key, r.followedCount == 0 || r.followedCount >= manyFollowedCount), nil
+	} else if err := r.CheckIntents(keys.Span{Start: key}); err != nil {
 		return nil, err
 	}
 	if found := options.Pages.findHolder(r.dataPrefix, key); found != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/pagetree"
 )
 
 // Changes is what a range's leader knows about writes. It covers a write before the engine shows it, so a Reader asks
@@ -41,6 +42,9 @@ type Reader struct {
 	Cost admission.Cost
 	// NewestVersion is the highest version among the latest values that were read since Reset.
 	NewestVersion kv.Version
+
+	// snapshotCopy, if set, takes the place of the engine.
+	snapshotCopy *pagetree.Tree
 
 	history *History
 	changes Changes
@@ -228,6 +232,9 @@ func (r *Reader) ReleaseValue() { r.arena = r.arena[:r.recordStart] }
 
 // Get returns the value of key at snapshot, or nil.
 func (r *Reader) Get(key []byte, snapshot kv.Version) ([]byte, error) {
+	if r.snapshotCopy != nil {
+		return r.getFromCopy(key, false), nil
+	}
 	record, err := r.ReadLatest(key)
 	if err != nil {
 		return nil, err

@@ -139,6 +139,9 @@ func (s *scanner) readPoint() (_ kv.Result, err error) {
 
 // scan reads each part of span from a page if there is one, and otherwise from the engine.
 func (s *scanner) scan(span keys.Span) (err error) {
+	if s.snapshotCopy != nil {
+		return s.scanCopy(span)
+	}
 	scope, isReverse := &s.options.Pages, s.read.Reverse
 	fillsEagerly := s.options.IsLong && !isReverse && (s.read.Limit == 0 || s.read.Limit >= maxPageEntryCount)
 	for remaining := span; err == nil && s.resume == nil && !remaining.IsEmpty(); {

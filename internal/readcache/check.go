@@ -1,0 +1,185 @@
+package readcache
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/invariants"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient/routing"
+)
+
+// A round is one freshness check. Reads join it until its first one, the owner, closes and sends it. So it is sent after each has begun.
+//
+// In the event loop, the owner closes it at the end of its batch. Elsewhere it does so at once, unless maxUnpacedCount rounds are in flight. It
+// then waits for a reply, or for a read that arrives 1/pacingDivisor of a round trip after the last round was sent. That needs no timer.
+const maxUnpacedCount, pacingDivisor = 3, 4
+
+// queueKey identifies the reads that can share a round. A leader that confirms by itself may wait, so each range then has its own rounds.
+type queueKey struct {
+	leaderNodeID, voterNodeID kv.NodeID
+	rangeID                   kv.RangeID
+}
+
+// checkTable has the queues with an unfinished round.
+type checkTable struct {
+	mutex  sync.Mutex
+	queues map[queueKey]*checkQueue
+}
+
+type checkQueue struct {
+	key       queueKey
+	openRound *round
+	// sentCount is the number of rounds in flight.
+	sentCount             int
+	lastSentAt, roundTrip time.Duration
+}
+
+// round is guarded by the table's mutex while it is open, and then belongs to its owner until that wakes the others.
+type round struct {
+	queue *checkQueue
+	// waiters starts with the owner, which waits if isPaced is set.
+	waiters []*waiter
+	isPaced bool
+	// copies has no duplicates, and is parallel to body.Checks.
+	copies []*databaseCopy
+	voters []kv.ConfirmingVoter
+	body   message.CheckStreams
+	// request is the encoding of body.
+	request []byte
+}
+
+type waiter struct {
+	event     eventloop.Event
+	copyIndex int
+	// version is the result of CheckFreshness.
+	version kv.Version
+}
+
+var roundPool = sync.Pool{New: func() any { return new(round) }}
+
+// CheckFreshness implements kvclient.DatabaseCache.
+func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) kv.Version {
+	checked := d.current.Load()
+	if checked == nil || checked.getPosition().StreamID == 0 {
+		return 0
+	}
+	own, quorum := d.cache.waiterPool.Get().(*waiter), d.cache.config.Router.FindQuorum(d.source.GetPrefix(), isUrgent)
+	owned, isPaced := d.cache.joinRound(own, checked, quorum, isUrgent)
+	// After a canceled wait, own may still be set, and so is not reused.
+	isCanceled := (owned == nil || isPaced) && !own.event.Wait(ctx)
+	if owned != nil {
+		d.cache.runRound(ctx, owned, quorum)
+	}
+	if isCanceled {
+		return 0
+	}
+	defer d.cache.waiterPool.Put(own)
+	return own.version
+}
+
+// joinRound returns the round if the caller has become its owner.
+func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quorum, isUrgent bool) (owned *round, isPaced bool) {
+	key := queueKey{leaderNodeID: quorum.LeaderNodeID, voterNodeID: quorum.Voter.NodeID}
+	if key.voterNodeID == 0 {
+		key.rangeID = quorum.RangeID
+	}
+	isUrgent = isUrgent || eventloop.IsAttached()
+	c.checks.mutex.Lock()
+	defer c.checks.mutex.Unlock()
+	queue := c.checks.queues[key]
+	if queue == nil {
+		queue = &checkQueue{key: key}
+		c.checks.queues[key] = queue
+	}
+	isPaced = !isUrgent && queue.sentCount >= invariants.VaryValue("maxUnpacedCount", maxUnpacedCount, 1) &&
+		c.config.Runtime.Now()-queue.lastSentAt <= queue.roundTrip/pacingDivisor
+	open := queue.openRound
+	if open == nil {
+		owned = roundPool.Get().(*round)
+		owned.queue, owned.isPaced, open, queue.openRound = queue, isPaced, owned, owned
+	} else if !isPaced {
+		open.wakeOwnerLocked()
+	}
+	if own.copyIndex = slices.Index(open.copies, checked); own.copyIndex < 0 {
+		own.copyIndex, open.copies = len(open.copies), append(open.copies, checked)
+	}
+	if key.voterNodeID != 0 && !slices.Contains(open.voters, quorum.Voter) {
+		open.voters = append(open.voters, quorum.Voter)
+	}
+	open.waiters = append(open.waiters, own)
+	return owned, isPaced
+}
+
+func (r *round) wakeOwnerLocked() {
+	if r.isPaced {
+		r.isPaced = false
+		r.waiters[0].event.Set()
+	}
+}
+
+// runRound closes r, sends it and wakes its reads. If the owner's ctx ends, the round fails, and its reads go to home.
+func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum) {
+	eventloop.YieldToBatchEnd()
+	queue, sentAt := r.queue, c.config.Runtime.Now()
+	c.checks.mutex.Lock()
+	queue.openRound, queue.sentCount, queue.lastSentAt = nil, queue.sentCount+1, sentAt
+	c.checks.mutex.Unlock()
+
+	updates := c.sendRound(ctx, r, quorum)
+
+	c.checks.mutex.Lock()
+	queue.sentCount, queue.roundTrip = queue.sentCount-1, c.config.Runtime.Now()-sentAt
+	if queue.openRound != nil {
+		queue.openRound.wakeOwnerLocked()
+	} else if queue.sentCount == 0 {
+		delete(c.checks.queues, queue.key)
+	}
+	c.checks.mutex.Unlock()
+
+	for index, checked := range r.copies {
+		checked.applyUpdate(r.body.Checks[index].Offset, &updates[index])
+	}
+	for index, woken := range r.waiters {
+		woken.version = updates[woken.copyIndex].Version
+		if index > 0 {
+			woken.event.Set()
+		}
+	}
+	clear(r.waiters)
+	clear(r.copies)
+	r.waiters, r.copies, r.voters, r.body.Checks, r.body.Voters = r.waiters[:0], r.copies[:0], r.voters[:0], r.body.Checks[:0], r.body.Voters[:0]
+	roundPool.Put(r)
+}
+
+// sendRound returns an update for each of r.copies.
+func (c *Cache) sendRound(ctx context.Context, r *round, quorum routing.Quorum) []message.StreamUpdate {
+	for _, checked := range r.copies {
+		r.body.Checks = append(r.body.Checks, message.StreamCheck{StreamPosition: checked.getPosition(), Cost: checked.database.source.TakeCost()})
+	}
+	for _, joined := range r.waiters {
+		r.body.Checks[joined.copyIndex].ReadCount++
+	}
+	for _, voter := range r.voters {
+		r.body.Voters = voter.Append(r.body.Voters)
+	}
+	r.request = (&message.Request{Body: &r.body}).Append(r.request[:0])
+	c.Statistics.CheckCount.Add(1)
+	var response message.Response
+	reply, err := c.config.Router.SendToQuorum(ctx, quorum, r.copies[0].database.source.GetPrefix(), r.body.Voters, r.request)
+	if err != nil || response.Decode(reply) != nil || len(response.StreamUpdates) != len(r.copies) {
+		response.StreamUpdates = slices.Repeat([]message.StreamUpdate{{Outcome: message.StreamUnavailable}}, len(r.copies))
+	}
+	for index, checked := range r.copies {
+		// A cost that may have been charged is not reported again.
+		if response.StreamUpdates[index].Outcome != message.StreamCurrent && (err == nil || errors.Is(err, kv.ErrNotDelivered)) {
+			checked.database.source.ReturnCost(r.body.Checks[index].Cost)
+		}
+	}
+	return response.StreamUpdates
+}

@@ -1,0 +1,196 @@
+package readcache
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/pagetree"
+)
+
+const (
+	// maxStateCount is the number of recent states that a copy keeps. No transaction pins one: it continues at home instead.
+	maxStateCount = 4
+	// After a failed check, reads bypass the copy for a time that doubles with each further one.
+	minBypassDuration, maxBypassDuration = 10 * time.Millisecond, time.Second
+	// maxExtraCredit is the cost of a burst of writes, in reads, that a copy survives beyond that of its load.
+	maxExtraCredit = 256
+)
+
+// state is a database's content at every version from firstVersion through lastVersion.
+type state struct {
+	tree                                     *pagetree.Tree
+	firstVersion, lastVersion, schemaVersion kv.Version
+	// unsharedSize is the memory of tree that the next state does not use.
+	unsharedSize int
+}
+
+// databaseCopy follows one change stream, from its load until it is dropped.
+type databaseCopy struct {
+	database *database
+	// loadCost is in reads.
+	loadCost int64
+
+	mutex sync.Mutex
+	// position is that of states[0].
+	position                message.StreamPosition
+	isDropped, isCatchingUp bool
+	// credit is the reads less the cost of the writes. readCount counts all reads, of which sweptReadCount preceded sweptAt.
+	credit, readCount, sweptReadCount int64
+	bypassUntil, bypassDuration       time.Duration
+	// states has the newest first. All are zero during the load, and after the drop.
+	states  [maxStateCount]state
+	sweptAt time.Duration
+	// size is what the copy counts in Statistics.Size.
+	size int64
+}
+
+func (c *databaseCopy) findStateLocked(target kvclient.CacheTarget) *state {
+	if newest := &c.states[0]; newest.schemaVersion != target.SchemaVersion || newest.lastVersion < target.MinVersion {
+		return nil
+	} else if target.Snapshot == 0 {
+		return newest
+	}
+	for index := range c.states {
+		found := &c.states[index]
+		if found.firstVersion <= target.Snapshot && target.Snapshot <= found.lastVersion && found.schemaVersion == target.SchemaVersion {
+			return found
+		}
+	}
+	return nil
+}
+
+func (c *databaseCopy) covers(target kvclient.CacheTarget) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.bypassDuration != 0 && c.database.cache.config.Runtime.Now() < c.bypassUntil {
+		return false
+	} else if target.Snapshot == 0 {
+		// The check brings a later schema.
+		return c.states[0].tree != nil && !c.isCatchingUp && c.states[0].schemaVersion <= target.SchemaVersion
+	}
+	return c.findStateLocked(target) != nil
+}
+
+// useState returns the state of target, and counts a read. Its tree is nil if there is none.
+func (c *databaseCopy) useState(target kvclient.CacheTarget) state {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	found := c.findStateLocked(target)
+	if found == nil {
+		return state{}
+	}
+	c.readCount, c.credit = c.readCount+1, min(c.credit+1, c.loadCost+maxExtraCredit)
+	return *found
+}
+
+func (c *databaseCopy) getPosition() message.StreamPosition {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.position
+}
+
+// applyUpdate takes the answer to a read of the stream at startOffset. Answers may arrive in any order.
+func (c *databaseCopy) applyUpdate(startOffset uint64, update *message.StreamUpdate) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	runtime := c.database.cache.config.Runtime
+	switch {
+	case c.isDropped:
+	case update.Outcome == message.StreamCurrent:
+		c.bypassDuration = 0
+		if knownSize := c.position.Offset - startOffset; knownSize <= uint64(len(update.Events)) {
+			c.applyEventsLocked(update.Events[knownSize:], update)
+		}
+	case update.Outcome == message.StreamUnavailable:
+		if now := runtime.Now(); now >= c.bypassUntil {
+			c.bypassDuration = min(max(2*c.bypassDuration, minBypassDuration), maxBypassDuration)
+			c.bypassUntil = now + c.bypassDuration
+		}
+	case update.Outcome != message.StreamBehind:
+		c.dropLocked()
+	case !c.isCatchingUp:
+		c.isCatchingUp = true
+		runtime.Go(c.catchUp)
+	}
+}
+
+// applyEventsLocked applies the last events of update.
+func (c *databaseCopy) applyEventsLocked(encoded []byte, update *message.StreamUpdate) {
+	newest := &c.states[0]
+	if len(encoded) == 0 && update.SchemaVersion <= newest.schemaVersion {
+		newest.lastVersion = max(newest.lastVersion, update.Version)
+		return
+	}
+	events, err := message.DecodeStreamEvents(encoded)
+	if err != nil {
+		c.dropLocked()
+		return
+	}
+	next := state{firstVersion: update.Version, lastVersion: update.Version, schemaVersion: update.SchemaVersion}
+	next.tree, newest.unsharedSize = newest.tree.ApplyWrites(mergeWrites(events))
+	c.credit -= int64(newest.unsharedSize+writtenBytesPerRead/2) / writtenBytesPerRead
+	c.credit -= int64(len(events) / eventsPerRead)
+	copy(c.states[1:], c.states[:])
+	c.states[0], c.position.Offset = next, c.position.Offset+uint64(len(encoded))
+	size := next.tree.GetSize()
+	for index := range c.states {
+		size += c.states[index].unsharedSize
+	}
+	if !c.resizeLocked(int64(size)) || c.credit < 0 && c.database.cache.config.Mode == ModeAuto {
+		c.dropLocked()
+	}
+}
+
+// mergeWrites returns the last write of each key, in key order.
+func mergeWrites(events []message.StreamEvent) []pagetree.Entry {
+	writes := make([]pagetree.Entry, 0, 4*len(events))
+	for _, event := range slices.Backward(events) {
+		for _, write := range event.Writes {
+			writes = append(writes, pagetree.Entry{Key: write.Key, Value: write.Value})
+		}
+	}
+	slices.SortStableFunc(writes, func(left, right pagetree.Entry) int { return bytes.Compare(left.Key, right.Key) })
+	return slices.CompactFunc(writes, func(left, right pagetree.Entry) bool { return bytes.Equal(left.Key, right.Key) })
+}
+
+// resizeLocked returns false if the copy has outgrown its own limit or the cache, and must be dropped.
+func (c *databaseCopy) resizeLocked(size int64) bool {
+	cache, growth := c.database.cache, size-c.size
+	c.size = size
+	return (cache.Statistics.Size.Add(growth) <= cache.config.Size || growth <= 0) && size <= cache.getMaxDatabaseSize()
+}
+
+func (c *databaseCopy) dropLocked() {
+	if !c.isDropped {
+		c.isDropped, c.states = true, [maxStateCount]state{}
+		c.resizeLocked(0)
+		c.database.forgetCopy(c.readCount >= c.loadCost && c.credit >= 0)
+	}
+}
+
+// dropIfColderThan drops a copy that gets fewer reads per byte and second than minDensity. It reports whether the copy is dropped.
+func (c *databaseCopy) dropIfColderThan(minDensity float64, now time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	// The margin keeps a short sample from evicting a copy by chance.
+	if float64(c.readCount-c.sweptReadCount+loadReadCount) < minDensity*float64(c.size)*(now-c.sweptAt).Seconds() {
+		c.dropLocked()
+	}
+	return c.isDropped
+}
+
+// dropIfIdle reports whether the copy is dropped.
+func (c *databaseCopy) dropIfIdle(now time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.readCount == c.sweptReadCount && now-c.sweptAt >= sweepInterval {
+		c.dropLocked()
+	}
+	c.sweptReadCount, c.sweptAt = c.readCount, now
+	return c.isDropped
+}
