@@ -97,13 +97,14 @@ func (n *node) handleListReplicas(_ context.Context, span keys.Span) ([]control.
 	return reports, nil
 }
 
-func (n *node) handleCheck(ctx context.Context, key []byte, _ control.None) (result control.CheckResult, err error) {
+func (n *node) handleCheck(_ context.Context, key []byte, _ control.None) (result control.CheckResult, err error) {
 	for range checkAttemptCount {
 		status, findError := n.controller.FindLedRange(key)
 		if findError != nil {
 			return result, findError
 		}
-		checksums, checkError := n.computeChecksums(ctx, status.Descriptor)
+		// The store's timeout grows with the range, and its end fails the request.
+		checksums, checkError := n.computeChecksums(status.Descriptor)
 		if errors.Is(checkError, replica.ErrNotLeader) || errors.Is(checkError, replica.ErrRangeBusy) {
 			return result, control.ErrNotLeader
 		} else if checkError != nil {
@@ -119,7 +120,7 @@ func (n *node) handleCheck(ctx context.Context, key []byte, _ control.None) (res
 
 // computeChecksums fails with replica.ErrRangeBusy if the range's members change, because a replica that is removed or
 // receives a snapshot never answers.
-func (n *node) computeChecksums(ctx context.Context, descriptor *kv.RangeDescriptor) ([]replica.ReplicaChecksum, error) {
+func (n *node) computeChecksums(descriptor *kv.RangeDescriptor) ([]replica.ReplicaChecksum, error) {
 	var checksums []replica.ReplicaChecksum
 	result := make(chan error, 1)
 	n.store.ComputeChecksums(descriptor.RangeID, func(computed []replica.ReplicaChecksum, err error) {
@@ -130,8 +131,6 @@ func (n *node) computeChecksums(ctx context.Context, descriptor *kv.RangeDescrip
 		select {
 		case err := <-result:
 			return checksums, err
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
 		case <-time.After(checkPollInterval):
 			if status, isLocal := n.store.GetRange(descriptor.RangeID); !isLocal || status.Descriptor.Generation != descriptor.Generation {
 				return nil, replica.ErrRangeBusy

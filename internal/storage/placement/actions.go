@@ -35,7 +35,10 @@ const (
 
 var allocateRangeIDProcedure = control.Procedure[control.None, kv.RangeID]("AllocateRangeID")
 
-var errNoSplitKey = errors.New("range has no split key")
+var (
+	errNoSplitKey  = errors.New("range has no split key")
+	errHandoverDue = errors.New("this node must hand over the range's leadership")
+)
 
 func (c *Controller) runAction(ctx context.Context, led *ledRange, planned *action) {
 	timeout := actionTimeout
@@ -152,7 +155,8 @@ func (c *Controller) endLeadership(ctx context.Context, start func(done func(err
 }
 
 // addVoter adds a learner and promotes it once it has caught up, in place of the voter on replacedID unless that is zero. It
-// gives up if the target stops renewing its reservation, and planRepair then removes the learner.
+// gives up if the target stops renewing its reservation, and planRepair then removes the learner. A large range first waits
+// for as long as its snapshot can resume.
 func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *action) (replacedID kv.NodeID, _ error) {
 	if err := c.sendOffer(ctx, led, planned); err != nil {
 		return 0, err
@@ -165,10 +169,15 @@ func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *actio
 	if planned.reason != reasonLastResort {
 		renewal.reason = reasonRequired
 	}
-	for renewedAt := time.Now(); ; {
+	for renewedAt, offeredAt := time.Now(), time.Now(); ; {
 		c.mutex.Lock()
 		replacedID = cmp.Or(planned.source, c.planner.chooseReplacedVoter(led, planned.target))
+		isLarge := c.planner.isLarge(led)
+		needsHandover := isLarge && c.planner.getHealth(c.node.ID) != healthAvailable && c.planner.planHandover(led) != nil
 		c.mutex.Unlock()
+		if needsHandover {
+			return 0, errHandoverDue
+		}
 		err := runStep(ctx, func(done func(error)) {
 			if replacedID == 0 {
 				c.node.Store.PromoteLearner(rangeID, planned.target, done)
@@ -179,11 +188,13 @@ func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *actio
 		if !errors.Is(err, replica.ErrReplicaBehind) || !sleep(ctx, stepRetryDelay) {
 			return replacedID, err
 		}
-		if time.Since(renewedAt) > reservationLifetime/3 {
-			if err := c.sendOffer(ctx, led, &renewal); err != nil {
+		if time.Since(offeredAt) > reservationLifetime/3 {
+			if err := c.sendOffer(ctx, led, &renewal); err == nil {
+				renewedAt = time.Now()
+			} else if !isLarge || time.Since(renewedAt) > replica.SnapshotResumeTimeout {
 				return 0, err
 			}
-			renewedAt = time.Now()
+			offeredAt = time.Now()
 		}
 	}
 }

@@ -53,7 +53,7 @@ func (c Config) getMaxBytes(span keys.Span) int64 {
 
 // isLarge reports whether a range is too large to be packed, so that only a repair or the balance of bytes justifies copying it.
 func (p *planner) isLarge(led *ledRange) bool {
-	return led.size.Bytes > max(p.config.MaxRangeBytes, DefaultConfig.MaxRangeBytes) && p.locateRange(led).isWithinDatabase
+	return led.size.Bytes > p.config.MaxRangeBytes && p.config.MaxIsolatedRangeBytes > p.config.MaxRangeBytes && p.locateRange(led).isWithinDatabase
 }
 
 // getSizeFactor returns the multiple of Config.getMaxBytes above which led splits.

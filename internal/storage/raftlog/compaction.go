@@ -49,6 +49,9 @@ type Retention struct {
 // NeedsCompaction reports whether the log is above its usual size.
 func (l *Log) NeedsCompaction() bool { return len(l.segments) > maxSegmentCount }
 
+// GetSizeBytes returns the capacity of the log's segments.
+func (l *Log) GetSizeBytes() int64 { return int64(len(l.segments)) * int64(l.segmentBytes) }
+
 // StartCompaction returns nil if the log is small enough, or retention keeps most of it. One compaction runs at a time.
 func (l *Log) StartCompaction(retention Retention) *Compaction {
 	if !l.NeedsCompaction() {

@@ -12,12 +12,16 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-const checksumTimeoutTicks = int(30 * time.Second / tickInterval)
+// A checksum may take checksumTimeoutTicks, and one more tick per checksumBytesPerTick of the range.
+const (
+	checksumTimeoutTicks = int(30 * time.Second / tickInterval)
+	checksumBytesPerTick = 2 << 20
+)
 
 type checksumRequest struct {
-	results   []ReplicaChecksum
-	done      func([]ReplicaChecksum, error)
-	startTick int
+	results      []ReplicaChecksum
+	done         func([]ReplicaChecksum, error)
+	deadlineTick int
 }
 
 // ComputeChecksums makes every replica compute its checksum at one log index. It waits for those on live nodes.
@@ -33,7 +37,7 @@ func (s *Store) ComputeChecksums(rangeID kv.RangeID, done func([]ReplicaChecksum
 	}
 	s.startOperation(rangeID, finish, proposeOnce(func(r *replica) error {
 		id = s.random.Uint64() | 1
-		request := &checksumRequest{done: done, startTick: s.tickCount}
+		request := &checksumRequest{done: done, deadlineTick: s.tickCount + checksumTimeoutTicks + int(r.sizeBytes/checksumBytesPerTick)}
 		for _, member := range r.descriptor.Replicas {
 			request.results = append(request.results, ReplicaChecksum{NodeID: member.NodeID})
 		}
@@ -110,7 +114,7 @@ func (s *Store) recordChecksum(from kv.NodeID, id uint64, checksum []byte) {
 func (s *Store) awaitsChecksum(request *checksumRequest) bool {
 	for _, result := range request.results {
 		if result.Checksum == nil && !result.IsCorrupt && s.isNodeLive(result.NodeID) {
-			return s.tickCount-request.startTick <= checksumTimeoutTicks
+			return s.tickCount <= request.deadlineTick
 		}
 	}
 	return false

@@ -57,8 +57,10 @@ type Config struct {
 	MaxBacklogBytes int
 	// SnapshotChunkBytes is the size of one snapshot message. It defaults to 256 KiB.
 	SnapshotChunkBytes int
-	// SnapshotBytesPerSecond paces each outgoing snapshot. It defaults to 64 MiB.
+	// SnapshotBytesPerSecond paces a node's outgoing snapshots together, and its incoming ones. It defaults to 256 MiB.
 	SnapshotBytesPerSecond int
+	// SnapshotTableBytes is the uncompressed size of a snapshot's tables, after each of which it can resume. It defaults to 64 MiB.
+	SnapshotTableBytes int
 
 	Logger *slog.Logger
 	// Clock defaults to clock.System.
@@ -100,7 +102,7 @@ const (
 	UrgentClass MessageClass = iota
 	// LogClass is Raft messages. A message holds about 512 KiB at most, plus one command.
 	LogClass
-	// BulkClass is snapshot chunks. The store paces them, and has one in flight per snapshot.
+	// BulkClass is snapshot chunks. The store paces them, and bounds those in flight.
 	BulkClass
 )
 

@@ -68,7 +68,7 @@ func (s *Store) getFollowerStatus(leader *replica, member kv.ReplicaDescriptor) 
 	}
 }
 
-// getRetainedIndex returns the first index of a group's log that a live follower will need after its snapshot or its current
+// getRetainedIndex returns the first index of a group's log that a follower will need after its snapshot or its current
 // entries, or zero.
 func (s *Store) getRetainedIndex(group *raftlog.Group) (retainedIndex uint64) {
 	if index := s.getRewindIndex(group.GetID().RangeID); index != 0 {
@@ -90,13 +90,18 @@ func (s *Store) getRetainedIndex(group *raftlog.Group) (retainedIndex uint64) {
 	}
 	for _, outgoing := range s.outgoingSnapshots {
 		if outgoing.leader == r {
-			retain(outgoing.index + 1)
+			retain(outgoing.offer.state.appliedIndex + 1)
 		}
 	}
+	isSmallerThanSnapshot := s.log.GetSizeBytes() < min(r.sizeBytes, maxRetainedLogBytes)
 	for _, member := range r.descriptor.Replicas {
-		match := r.getProgress(member.ReplicaID).Match
-		if member.ReplicaID != r.id && s.isNodeLive(member.NodeID) && !r.isStalled(member.ReplicaID, match, brokenLinkTicks) {
-			retain(match + 1)
+		switch progress := r.getProgress(member.ReplicaID); {
+		case member.ReplicaID == r.id:
+		case isSmallerThanSnapshot && progress.Match == 0 && !member.IsLearner:
+			// The follower has not answered since the election, which preceded progress.Next.
+			retain(min(firstIndex, progress.Next))
+		case isSmallerThanSnapshot || s.isNodeLive(member.NodeID) && !r.isStalled(member.ReplicaID, progress.Match, brokenLinkTicks):
+			retain(progress.Match + 1)
 		}
 	}
 	return retainedIndex

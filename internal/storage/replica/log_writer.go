@@ -10,7 +10,8 @@ import (
 	"github.com/baltra/baltradb/internal/storage/raftlog"
 )
 
-// maxRetainedLogBytes bounds the log, and so the time of a start, while followers catch up.
+// maxRetainedLogBytes bounds the log, and so the time of a start, while followers catch up. Leading a larger
+// range raises it to that range's size.
 const maxRetainedLogBytes = 8 << 30
 
 // checkpointReplacementTicks is the least time between two calls of raftlog.Log.ReplaceCheckpoint.
@@ -173,8 +174,14 @@ func (s *Store) compactLog() {
 	if s.logWriter.isCompacting || s.logWriter.retainedTick == s.tickCount || s.isRewinding() {
 		return
 	}
+	maxBytes := int64(maxRetainedLogBytes)
+	for _, r := range s.active {
+		if r.sizeBytes > maxBytes && r.isLeader() {
+			maxBytes = r.sizeBytes
+		}
+	}
 	// The log may take a third of the space that it and the free space have together.
-	compaction := s.log.StartCompaction(raftlog.Retention{GetIndex: s.getRetainedIndex, MaxBytes: min(maxRetainedLogBytes, s.freeDiskBytes.Load()/2)})
+	compaction := s.log.StartCompaction(raftlog.Retention{GetIndex: s.getRetainedIndex, MaxBytes: min(maxBytes, s.freeDiskBytes.Load()/2)})
 	if compaction == nil {
 		if s.log.NeedsCompaction() {
 			s.logWriter.retainedTick = s.tickCount

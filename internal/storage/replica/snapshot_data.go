@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/klauspost/compress/s2"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
@@ -19,6 +20,15 @@ type snapshotData struct {
 	buffered [][]byte
 	*snapshotFiles
 	chunkCount int
+	// chunk holds the messages of a chunk until its last arrives.
+	chunk []byte
+}
+
+type messageResult struct {
+	// lacksTables means that a crash has interrupted the removal of the tables that the stream continues.
+	isLast, lacksTables bool
+	// encodedPoint is a new resumePoint, or nil.
+	encodedPoint []byte
 }
 
 // visitChunk calls visit with each key and value, and reports whether the chunk is the last.
@@ -36,28 +46,43 @@ func visitChunk(chunk []byte, visit func(key, value []byte) error) (isLast bool,
 	return false, decoder.Err()
 }
 
-// addChunk retains chunk, and reports whether it is the last.
-func (d *snapshotData) addChunk(chunk []byte) (isLast bool, err error) {
-	d.buffered = append(d.buffered, chunk)
-	if d.chunkCount++; d.chunkCount <= maxBufferedChunkCount {
-		return visitChunk(chunk, func(_, _ []byte) error { return nil })
+// addMessage takes the part of snapshotReader.makePayload's result that follows the number.
+func (d *snapshotData) addMessage(message []byte) (result messageResult, err error) {
+	if d.chunkCount == 0 && !d.hasAllTables() {
+		return messageResult{lacksTables: true}, nil
+	}
+	decoder := codec.NewDecoder(message)
+	isPartial := decoder.ReadBool()
+	part, err := s2.Decode(d.chunk[len(d.chunk):cap(d.chunk)], decoder.ReadRest())
+	d.chunk = append(d.chunk, part...)
+	if isPartial || err != nil {
+		return result, err
+	}
+	d.buffered = append(d.buffered, d.chunk)
+	if d.chunkCount++; d.chunkCount <= maxBufferedChunkCount && d.TableNames == nil {
+		result.isLast, err = visitChunk(d.chunk, func(_, _ []byte) error { return nil })
+		d.chunk = nil
+		return result, err
 	}
 	for _, buffered := range d.buffered {
-		if isLast, err = visitChunk(buffered, d.set); err != nil {
-			return false, err
+		if result.isLast, err = visitChunk(buffered, d.set); err != nil {
+			return result, err
 		}
 	}
-	d.buffered = nil
-	return isLast, nil
+	d.buffered, d.chunk = nil, d.chunk[:0]
+	if !result.isLast && d.unsavedBytes >= d.maxTableBytes {
+		result.encodedPoint, err = d.saveResumePoint()
+	}
+	return result, err
 }
 
 // install atomically and durably replaces the keys of clearedSpan by the snapshot, and applies writes.
 func (d *snapshotData) install(writes []localWrite) error {
-	oldSpans, err := listStoredSpans(d.engine.DB, keys.ReplicatedSpaces, d.clearedSpan)
+	oldSpans, err := listStoredSpans(d.engine.DB, keys.ReplicatedSpaces, d.ClearedSpan)
 	if err != nil {
 		return err
 	}
-	if d.chunkCount > maxBufferedChunkCount {
+	if d.TableNames != nil {
 		return d.ingest(oldSpans, writes)
 	}
 	batch := d.engine.DB.NewBatch()

@@ -1,7 +1,9 @@
 package replica
 
 import (
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -12,40 +14,44 @@ import (
 	"github.com/baltra/baltradb/internal/storage/engine"
 )
 
-// snapshotFiles stages a snapshot as tables for one atomic ingestion: one per space, which also deletes the old keys of
-// that space, and one for each of the store's own keys. A table with several of those would overlap other ranges' keys in
+// snapshotFiles stages a snapshot as tables for one atomic ingestion: at least one per space, which also delete the
+// old keys, and one for each of the store's own keys. A table with several of those would overlap other ranges' keys in
 // the memtable, and every write would then wait for a flush.
 type snapshotFiles struct {
-	engine      *engine.Engine
-	pathPrefix  string
-	clearedSpan keys.Span
+	// resumePoint.NextKey is the start of the open table, which is the last of TableNames.
+	resumePoint
+	engine    *engine.Engine
+	directory string
+	// streamID keeps the names of the tables apart from those that an earlier stream wrote after the resumePoint.
+	streamID uint64
 
-	paths  []string
-	spaces []keys.Space
-	// writer writes the last of paths, or is nil.
-	writer *sstable.Writer
+	// writer writes the open table, or is nil.
+	writer                      *sstable.Writer
+	lastKey                     []byte
+	unsavedBytes, maxTableBytes int
 }
 
-func (s *Store) getSnapshotDirectory() string {
-	return s.config.Engine.FS.PathJoin(s.config.Engine.Directory, "snapshots")
+func (f *snapshotFiles) listPaths() (paths []string) {
+	for _, name := range f.TableNames {
+		paths = append(paths, f.engine.FS.PathJoin(f.directory, name))
+	}
+	return paths
 }
 
-func (s *Store) resetSnapshotDirectory() error {
-	fs := s.config.Engine.FS
-	return errors.Join(fs.RemoveAll(s.getSnapshotDirectory()), fs.MkdirAll(s.getSnapshotDirectory(), 0o700))
-}
-
-func (s *Store) newSnapshotFiles(id uint64, clearedSpan keys.Span) *snapshotFiles {
-	pathPrefix := s.config.Engine.FS.PathJoin(s.getSnapshotDirectory(), fmt.Sprintf("%016x", id))
-	return &snapshotFiles{engine: s.config.Engine, pathPrefix: pathPrefix, clearedSpan: clearedSpan}
+func (f *snapshotFiles) hasAllTables() bool {
+	return !slices.ContainsFunc(f.listPaths(), func(path string) bool {
+		_, err := f.engine.FS.Stat(path)
+		return err != nil
+	})
 }
 
 func (f *snapshotFiles) startTable() (err error) {
-	if err := f.finishTable(); err != nil {
+	if err := errors.Join(f.finishTable(), f.engine.FS.MkdirAll(f.directory, 0o700)); err != nil {
 		return err
 	}
-	f.paths = append(f.paths, fmt.Sprintf("%s-%d.sst", f.pathPrefix, len(f.paths)))
-	f.writer, err = f.engine.CreateTable(f.paths[len(f.paths)-1])
+	name := fmt.Sprintf("%016x-%d.sst", f.streamID, len(f.TableNames))
+	f.TableNames = append(f.TableNames, name)
+	f.writer, err = f.engine.CreateTable(f.engine.FS.PathJoin(f.directory, name))
 	return err
 }
 
@@ -58,32 +64,74 @@ func (f *snapshotFiles) finishTable() error {
 	return writer.Close()
 }
 
-func (f *snapshotFiles) startSpace(space keys.Space) error {
-	if err := f.startTable(); err != nil {
+func (f *snapshotFiles) ensureTable() error {
+	if f.writer == nil {
+		return f.startTable()
+	}
+	return nil
+}
+
+// finishTableAt makes the open table delete the old keys up to endKey.
+func (f *snapshotFiles) finishTableAt(endKey []byte) error {
+	startKey := f.NextKey
+	f.NextKey = endKey
+	if bytes.Equal(startKey, endKey) {
+		return nil
+	} else if err := f.ensureTable(); err != nil {
 		return err
 	}
-	f.spaces = append(f.spaces, space)
-	stored := space.MakeSpan(f.clearedSpan)
-	return f.writer.DeleteRange(stored.Start, stored.End)
+	return errors.Join(f.writer.DeleteRange(startKey, endKey), f.finishTable())
+}
+
+func (f *snapshotFiles) finishSpace() error {
+	if len(f.Spaces) == 0 {
+		return nil
+	}
+	return f.finishTableAt(f.Spaces[len(f.Spaces)-1].MakeSpan(f.ClearedSpan).End)
+}
+
+func (f *snapshotFiles) startSpace(space keys.Space) error {
+	err := f.finishSpace()
+	f.Spaces, f.NextKey = append(f.Spaces, space), space.MakeSpan(f.ClearedSpan).Start
+	return err
 }
 
 // set adds a stored key above the earlier ones.
 func (f *snapshotFiles) set(key, value []byte) error {
-	if space := keys.Space(key); f.writer == nil || space != f.spaces[len(f.spaces)-1] {
+	if space := keys.Space(key); len(f.Spaces) == 0 || space != f.Spaces[len(f.Spaces)-1] {
 		if err := f.startSpace(space); err != nil {
 			return err
 		}
 	}
+	if err := f.ensureTable(); err != nil {
+		return err
+	}
+	f.lastKey, f.unsavedBytes = key, f.unsavedBytes+len(key)+len(value)
 	return f.writer.Set(key, value)
+}
+
+// saveResumePoint requires that the argument of the last call of set is still valid.
+func (f *snapshotFiles) saveResumePoint() (encoded []byte, err error) {
+	f.unsavedBytes, err = 0, f.finishTableAt(keys.MakeSuccessor(f.lastKey))
+	for _, path := range []string{f.directory, f.engine.FS.PathDir(f.directory), f.engine.Directory} {
+		directory, openError := f.engine.FS.OpenDir(path)
+		if openError != nil {
+			return nil, openError
+		}
+		err = errors.Join(err, directory.Sync(), directory.Close())
+	}
+	encoded, encodeError := json.Marshal(f.resumePoint)
+	return encoded, errors.Join(err, encodeError)
 }
 
 // ingest clears oldSpans, which are the stored spans of the old data, and installs the tables together with writes.
 func (f *snapshotFiles) ingest(oldSpans []keys.Span, writes []localWrite) (err error) {
 	for _, stored := range oldSpans {
-		if space := keys.Space(stored.Start); !slices.Contains(f.spaces, space) {
+		if space := keys.Space(stored.Start); !slices.Contains(f.Spaces, space) {
 			err = errors.Join(err, f.startSpace(space))
 		}
 	}
+	err = errors.Join(err, f.finishSpace())
 	for _, write := range writes {
 		if err := errors.Join(err, f.startTable()); err != nil {
 			return err
@@ -98,13 +146,15 @@ func (f *snapshotFiles) ingest(oldSpans []keys.Span, writes []localWrite) (err e
 	if err := errors.Join(err, f.finishTable(), f.engine.Flush()); err != nil {
 		return err
 	}
-	return f.engine.DB.Ingest(context.Background(), f.paths)
+	return f.engine.DB.Ingest(context.Background(), f.listPaths())
 }
 
-// discard removes the files that an ingestion has not consumed. The next start removes any that it cannot.
+func (f *snapshotFiles) discardOpenTable() { _ = f.finishTable() }
+
+// discard removes the files that an ingestion has not consumed. Any that it cannot remove expire after the next start.
 func (f *snapshotFiles) discard() {
-	_ = f.finishTable()
-	for _, path := range f.paths {
-		_ = f.engine.FS.Remove(path)
+	f.discardOpenTable()
+	if f.TableNames != nil {
+		_ = f.engine.FS.RemoveAll(f.directory)
 	}
 }

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 
@@ -19,20 +20,22 @@ type snapshotOffer struct {
 	leaderID, followerID kv.ReplicaID
 	term, historyFloor   uint64
 	state                rangeState
+	resumePoint          *resumePoint
 }
 
 func (o *snapshotOffer) append(buffer []byte) []byte {
 	for _, field := range [...]uint64{o.id, uint64(o.leaderID), uint64(o.followerID), o.term, o.historyFloor} {
 		buffer = codec.AppendUint(buffer, field)
 	}
-	return o.state.appendState(buffer)
+	point, _ := json.Marshal(o.resumePoint)
+	return append(o.state.appendState(buffer), point...)
 }
 
 func readSnapshotOffer(decoder *codec.Decoder) snapshotOffer {
 	return snapshotOffer{
 		id: decoder.ReadUint(), leaderID: kv.ReplicaID(decoder.ReadUint()), followerID: kv.ReplicaID(decoder.ReadUint()),
 		term: decoder.ReadUint(), historyFloor: decoder.ReadUint(),
-		state: rangeState{readStructure(decoder), readProgress(decoder)},
+		state: rangeState{readStructure(decoder), readProgress(decoder)}, resumePoint: readResumePoint(decoder),
 	}
 }
 
@@ -43,11 +46,11 @@ type incomingSnapshot struct {
 	data snapshotData
 	// plan is set during the installation. Its replicas are then absent from the directory, as if they had crashed.
 	plan *installPlan
-	// partialChunk holds the messages of a chunk until its last arrives.
-	partialChunk  []byte
-	isWriting     bool
-	nextNumber    uint64
-	lastHeardTick int
+	// pendingMessages holds the payloads that wait for earlier ones, by number.
+	pendingMessages        map[uint64][]byte
+	isWriting, isResumable bool
+	nextNumber             uint64
+	lastHeardTick          int
 	// isRepair means that the snapshot replaces a quarantined replica, and isComplete that its last chunk is written.
 	isRepair, isComplete bool
 }
@@ -70,8 +73,8 @@ func (s *Store) findIncomingSnapshot(id uint64) *incomingSnapshot {
 	return nil
 }
 
-func (s *Store) sendSnapshotReply(to kv.NodeID, id uint64, reply uint8, number uint64) {
-	s.sendRecord(to, snapshotReplyRecord, codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, id), reply), number))
+func (s *Store) sendSnapshotReply(to kv.NodeID, id uint64, reply uint8, number uint64, encodedPoint ...byte) {
+	s.sendRecord(to, snapshotReplyRecord, append(codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, id), reply), number), encodedPoint...))
 }
 
 func (s *Store) handleSnapshotOffer(from kv.NodeID, payload *codec.Decoder) {
@@ -84,16 +87,25 @@ func (s *Store) handleSnapshotOffer(from kv.NodeID, payload *codec.Decoder) {
 		return
 	}
 	plan, reply := s.planInstallation(from, &offer)
-	if reply == snapshotContinue && len(s.incomingSnapshots) >= maxIncomingSnapshots {
+	if reply == snapshotContinue && !s.acceptSnapshot(from, &offer, plan) {
 		reply = snapshotRefused
 	}
-	if reply == snapshotContinue {
+	s.sendSnapshotReply(from, offer.id, reply, 1)
+}
+
+func (s *Store) acceptSnapshot(from kv.NodeID, offer *snapshotOffer, plan installPlan) bool {
+	competing := slices.DeleteFunc(slices.Clone(s.incomingSnapshots), func(other *incomingSnapshot) bool { return other.isLarge() != offer.isLarge() })
+	if offer.resumePoint == nil && len(competing) >= maxIncomingSnapshots {
+		return false
+	}
+	files := s.openSnapshotFiles(offer, plan.clearedSpan)
+	if files != nil {
 		s.incomingSnapshots = append(s.incomingSnapshots, &incomingSnapshot{
-			snapshotOffer: offer, nodeID: from, nextNumber: 1, lastHeardTick: s.tickCount, isRepair: plan.replica.isQuarantined,
-			data: snapshotData{snapshotFiles: s.newSnapshotFiles(offer.id, plan.clearedSpan)},
+			snapshotOffer: *offer, nodeID: from, nextNumber: 1, lastHeardTick: s.tickCount, isRepair: plan.replica.isQuarantined,
+			data: snapshotData{snapshotFiles: files}, pendingMessages: map[uint64][]byte{}, isResumable: offer.resumePoint != nil,
 		})
 	}
-	s.sendSnapshotReply(from, offer.id, reply, 1)
+	return files != nil
 }
 
 // planInstallation decides whether the snapshot is needed, and whether it can be installed without overlapping another
@@ -158,41 +170,46 @@ func (s *Store) handleSnapshotChunk(from kv.NodeID, payload *codec.Decoder) {
 	id, number := payload.ReadUint(), payload.ReadUint()
 	incoming := s.findIncomingSnapshot(id)
 	if incoming == nil {
-		s.sendSnapshotReply(from, id, snapshotRefused, 0)
+		s.sendSnapshotReply(from, id, snapshotUnknown, 0)
 		return
 	}
 	incoming.lastHeardTick = s.tickCount
-	if incoming.isWriting {
+	switch {
+	case number < incoming.nextNumber:
+		s.sendSnapshotReply(from, id, snapshotContinue, incoming.nextNumber)
+	case number == incoming.nextNumber && incoming.isWriting:
 		s.sendSnapshotReply(from, id, snapshotWait, 0)
+	case number < incoming.nextNumber+maxSnapshotWindow:
+		incoming.pendingMessages[number] = payload.ReadRest()
+		s.writeNextMessage(incoming)
+	}
+}
+
+func (s *Store) writeNextMessage(incoming *incomingSnapshot) {
+	message, exists := incoming.pendingMessages[incoming.nextNumber]
+	if !exists || incoming.isWriting {
 		return
 	}
-	if number != incoming.nextNumber {
-		s.sendSnapshotReply(from, id, snapshotContinue, incoming.nextNumber)
-		return
-	}
-	isPartial, chunk, isLast := payload.ReadBool(), payload.ReadRest(), false
-	if isPartial || incoming.partialChunk != nil {
-		chunk = append(incoming.partialChunk, chunk...)
-	}
-	incoming.partialChunk = nil
-	if isPartial {
-		incoming.partialChunk = chunk
-		incoming.nextNumber++
-		s.sendSnapshotReply(from, id, snapshotContinue, incoming.nextNumber)
-		return
-	}
+	delete(incoming.pendingMessages, incoming.nextNumber)
 	incoming.isWriting = true
-	s.runInBackground(func() (err error) {
-		isLast, err = incoming.data.addChunk(chunk)
-		return err
-	}, func() {
-		if isLast {
-			s.startInstallation(incoming)
-			return
-		}
-		incoming.isWriting = false
-		incoming.nextNumber++
-		s.sendSnapshotReply(from, id, snapshotContinue, incoming.nextNumber)
+	var result messageResult
+	s.paceSnapshots(&s.snapshots.nextWriteTime, func() {
+		s.runInBackground(func() (err error) {
+			result, err = incoming.data.addMessage(message)
+			return err
+		}, func() {
+			switch {
+			case result.lacksTables:
+				s.finishIncomingSnapshot(incoming, snapshotRefused)
+			case result.isLast:
+				s.startInstallation(incoming)
+			default:
+				incoming.isWriting, incoming.isResumable = false, incoming.isResumable || result.encodedPoint != nil
+				incoming.nextNumber++
+				s.sendSnapshotReply(incoming.nodeID, incoming.id, snapshotContinue, incoming.nextNumber, result.encodedPoint...)
+				s.writeNextMessage(incoming)
+			}
+		})
 	})
 }
 
@@ -205,7 +222,7 @@ func (s *Store) startInstallation(incoming *incomingSnapshot) {
 		s.config.Clock.AfterFunc(tickInterval, func() { s.postUnlessHalted(func() { s.startInstallation(incoming) }) })
 		return
 	}
-	if reply == snapshotContinue && !bytes.Equal(plan.clearedSpan.End, incoming.data.clearedSpan.End) {
+	if reply == snapshotContinue && !bytes.Equal(plan.clearedSpan.End, incoming.data.ClearedSpan.End) {
 		reply = snapshotRefused
 	}
 	if reply != snapshotContinue {
@@ -274,14 +291,14 @@ func (s *Store) finishInstallation(incoming *incomingSnapshot) {
 }
 
 func (s *Store) finishIncomingSnapshot(incoming *incomingSnapshot, reply uint8) {
-	s.discardIncomingSnapshot(incoming)
+	s.discardIncomingSnapshot(incoming, incoming.data.discard)
 	s.sendSnapshotReply(incoming.nodeID, incoming.id, reply, 0)
 }
 
-func (s *Store) discardIncomingSnapshot(incoming *incomingSnapshot) {
+func (s *Store) discardIncomingSnapshot(incoming *incomingSnapshot, removeFiles func()) {
 	// Removing a file may wait for the disk.
 	s.runInBackground(func() error {
-		incoming.data.discard()
+		removeFiles()
 		return nil
 	}, func() {})
 	s.incomingSnapshots = slices.DeleteFunc(s.incomingSnapshots, func(other *incomingSnapshot) bool { return other == incoming })
@@ -291,7 +308,8 @@ func (s *Store) tickIncomingSnapshots() {
 	for _, incoming := range slices.Clone(s.incomingSnapshots) {
 		isAbandoned := s.tickCount-incoming.lastHeardTick > 4*snapshotResendTicks
 		if isAbandoned && !incoming.isWriting {
-			s.discardIncomingSnapshot(incoming)
+			s.suspendIncomingSnapshot(incoming)
 		}
 	}
+	s.expireInterruptedSnapshots()
 }

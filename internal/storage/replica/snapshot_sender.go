@@ -1,21 +1,17 @@
 package replica
 
 import (
+	"encoding/json"
 	"slices"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/baltra/baltradb/internal/codec"
-	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// A snapshot is a sequence of numbered messages: an offer (number 0), then chunks of stored keys in order. A chunk with a
-// large value takes several messages. The sender repeats each message, at a growing interval, until the receiver asks for the next,
-// declines, or reports the installation.
 const (
 	maxOutgoingSnapshots                        = 2
 	snapshotResendTicks, maxSnapshotResendTicks = 5, 20
@@ -26,10 +22,11 @@ const (
 
 // The receiver's replies.
 const (
-	snapshotContinue uint8 = iota // With the number of the message that it expects.
+	snapshotContinue uint8 = iota // With the number of the message that it expects, and perhaps a resumePoint.
 	snapshotWait                  // It is still working on the last message.
 	snapshotDone
 	snapshotRefused
+	snapshotUnknown // It has no stream with that ID.
 )
 
 // snapshotTarget is a follower for which Raft has asked for a snapshot.
@@ -43,25 +40,16 @@ type snapshotTarget struct {
 
 type outgoingSnapshot struct {
 	snapshotTarget
-	id     uint64
 	nodeID kv.NodeID
-	// source is at this log index.
-	index  uint64
+	// offer describes source, and has the ID of stream and the receiver's last resumePoint.
+	offer  snapshotOffer
 	source *pebble.Snapshot
+	stream *snapshotStream
 	// patchCount is the store's when source was opened.
 	patchCount int64
-	// remaining holds the stored keys that are still to be read, and unsent the rest of chunk. They belong to the background
-	// task while isReading.
-	remaining     []keys.Span
-	chunk, unsent []byte
-	isReading     bool
-
-	// payload is the message in flight.
-	number                       uint64
-	payload                      []byte
-	lastSentTick, lastAnswerTick int
-	// resendTicks follows the time that a message takes on a slow link.
-	resendTicks int
+	// isAborted means that the snapshot ends after the running read.
+	isReading, isAborted bool
+	lastAnswerTick       int
 }
 
 // isNeeded reports whether Raft or a quarantine still waits for the snapshot. The right side of a split often catches up without it.
@@ -78,16 +66,17 @@ func (s *Store) queueSnapshot(leader *replica, followerID kv.ReplicaID) {
 func (s *Store) tickOutgoingSnapshots() {
 	for _, outgoing := range slices.Clone(s.outgoingSnapshots) {
 		if s.tickCount%snapshotResendTicks == 0 {
-			s.sendRecord(outgoing.nodeID, snapshotKeepAliveRecord, codec.AppendUint(nil, outgoing.id))
+			s.sendRecord(outgoing.nodeID, snapshotKeepAliveRecord, codec.AppendUint(nil, outgoing.offer.id))
 		}
+		silentTicks, stream := s.tickCount-outgoing.lastAnswerTick, outgoing.stream
+		isInterrupted := !s.isNodeLive(outgoing.nodeID) || silentTicks > snapshotTimeoutTicks
 		switch {
 		case outgoing.isReading:
-		case !outgoing.isNeeded() || !s.isNodeLive(outgoing.nodeID) ||
-			s.tickCount-outgoing.lastAnswerTick > snapshotTimeoutTicks:
+		case !outgoing.isNeeded() || isInterrupted && (outgoing.offer.resumePoint == nil || silentTicks > snapshotResumeTicks):
 			s.finishOutgoingSnapshot(outgoing, false)
-		case s.tickCount-outgoing.lastSentTick >= outgoing.resendTicks:
-			outgoing.resendTicks = min(2*outgoing.resendTicks, maxSnapshotResendTicks)
-			s.sendSnapshotMessage(outgoing)
+		case s.tickCount-stream.timerStartTick >= stream.resendTicks:
+			stream.sentCount, stream.windowSize, stream.resendTicks = 0, 1, min(2*stream.resendTicks, maxSnapshotResendTicks)
+			s.advanceStream(outgoing)
 		}
 	}
 	s.startQueuedSnapshots()
@@ -102,7 +91,7 @@ func (s *Store) startQueuedSnapshots() {
 			return true
 		}
 		nodeID := target.leader.findNode(target.followerID)
-		canStart := len(s.outgoingSnapshots) < maxOutgoingSnapshots && s.tickCount >= target.startTick && s.isNodeLive(nodeID)
+		canStart := s.countCompetingSnapshots(target.leader) < maxOutgoingSnapshots && s.tickCount >= target.startTick && s.isNodeLive(nodeID)
 		if canStart {
 			s.startSnapshot(target, nodeID)
 		}
@@ -110,109 +99,77 @@ func (s *Store) startQueuedSnapshots() {
 	})
 }
 
-func (s *Store) startSnapshot(target snapshotTarget, nodeID kv.NodeID) {
-	outgoing := &outgoingSnapshot{
-		snapshotTarget: target, id: s.random.Uint64(), nodeID: nodeID, source: s.openEngineSnapshot(),
-		lastAnswerTick: s.tickCount, resendTicks: snapshotResendTicks, patchCount: s.GetPatchCount(),
+func (s *Store) countCompetingSnapshots(leader *replica) (count int) {
+	for _, outgoing := range s.outgoingSnapshots {
+		if s.isNodeLive(outgoing.nodeID) && outgoing.offer.isLarge() == (leader.sizeBytes >= minLargeSnapshotBytes) {
+			count++
+		}
 	}
-	outgoing.index = target.leader.appliedIndex
-	offer := snapshotOffer{
-		id: outgoing.id, leaderID: target.leader.id, followerID: target.followerID, term: target.term,
-		historyFloor: s.config.Application.GetHistoryFloor(), state: target.leader.rangeState,
-	}
-	outgoing.payload = offer.append(nil)
-	// The first read replaces this span of cluster keys with its stored spans.
-	outgoing.remaining = []keys.Span{offer.state.descriptor.Span}
-	s.outgoingSnapshots = append(s.outgoingSnapshots, outgoing)
-	s.sendSnapshotMessage(outgoing)
+	return count
 }
 
-func (s *Store) sendSnapshotMessage(outgoing *outgoingSnapshot) {
-	kind := snapshotChunkRecord
-	if outgoing.number == 0 {
-		kind = snapshotOfferRecord
+func (s *Store) startSnapshot(target snapshotTarget, nodeID kv.NodeID) {
+	outgoing := &outgoingSnapshot{
+		snapshotTarget: target, nodeID: nodeID, source: s.openEngineSnapshot(), lastAnswerTick: s.tickCount, patchCount: s.GetPatchCount(),
 	}
-	outgoing.lastSentTick = s.tickCount
-	s.sendAlone(s.getPeer(outgoing.nodeID), batchMessage, BulkClass, kind, outgoing.payload)
+	outgoing.offer = snapshotOffer{
+		leaderID: target.leader.id, followerID: target.followerID, term: target.term,
+		historyFloor: s.config.Application.GetHistoryFloor(), state: target.leader.rangeState,
+	}
+	s.outgoingSnapshots = append(s.outgoingSnapshots, outgoing)
+	s.startStream(outgoing)
+}
+
+func (s *Store) startStream(outgoing *outgoingSnapshot) {
+	offer := &outgoing.offer
+	offer.id = s.random.Uint64()
+	outgoing.stream = &snapshotStream{
+		reader:   snapshotReader{streamID: offer.id, span: offer.state.descriptor.Span},
+		messages: []snapshotMessage{{payload: offer.append(nil)}}, windowSize: 1, resendTicks: snapshotResendTicks,
+	}
+	if offer.resumePoint != nil {
+		outgoing.stream.reader.resumeKey = offer.resumePoint.NextKey
+	}
+	s.advanceStream(outgoing)
 }
 
 func (s *Store) handleSnapshotReply(payload *codec.Decoder) {
 	id, reply, number := payload.ReadUint(), uint8(payload.ReadUint()), payload.ReadUint()
-	index := slices.IndexFunc(s.outgoingSnapshots, func(outgoing *outgoingSnapshot) bool { return outgoing.id == id })
-	if index < 0 || payload.Err() != nil || s.outgoingSnapshots[index].isReading {
+	index := slices.IndexFunc(s.outgoingSnapshots, func(outgoing *outgoingSnapshot) bool { return outgoing.offer.id == id })
+	if index < 0 || payload.Err() != nil {
 		return
 	}
 	outgoing := s.outgoingSnapshots[index]
 	outgoing.lastAnswerTick = s.tickCount
 	switch {
-	case reply == snapshotDone || reply == snapshotRefused:
+	case reply == snapshotContinue:
+		if point := readResumePoint(payload); point != nil {
+			outgoing.offer.resumePoint = point
+		}
+		outgoing.stream.acknowledgeMessages(number, s.tickCount)
+		s.advanceStream(outgoing)
+	case reply == snapshotWait:
+		outgoing.stream.resendTicks = snapshotResendTicks
+	case reply == snapshotUnknown && outgoing.offer.resumePoint != nil:
+		s.startStream(outgoing)
+	default:
 		s.finishOutgoingSnapshot(outgoing, reply == snapshotDone)
 		s.startQueuedSnapshots()
-	case reply == snapshotContinue && number == outgoing.number+1:
-		outgoing.resendTicks = min(max(snapshotResendTicks, 2*(s.tickCount-outgoing.lastSentTick), outgoing.resendTicks/2), maxSnapshotResendTicks)
-		s.sendNextChunk(outgoing)
-	case reply == snapshotWait:
-		outgoing.resendTicks = snapshotResendTicks
 	}
 }
 
-func (s *Store) sendNextChunk(outgoing *outgoingSnapshot) {
-	outgoing.isReading = true
-	outgoing.number++
-	delay := time.Duration(len(outgoing.payload)) * time.Second / time.Duration(s.config.SnapshotBytesPerSecond)
-	s.config.Clock.AfterFunc(delay, func() {
-		s.readInBackground(func() error { return outgoing.makePayload(s.config.SnapshotChunkBytes) }, func(isIntact bool) {
-			outgoing.isReading, outgoing.lastAnswerTick = false, s.tickCount
-			// A patch also changes what an open engine snapshot reads.
-			if !isIntact || outgoing.patchCount != s.GetPatchCount() {
-				s.finishOutgoingSnapshot(outgoing, false)
-				return
-			}
-			s.sendSnapshotMessage(outgoing)
-		})
-	})
-}
-
-// makePayload runs in the background. A payload is the snapshot's ID, a number, whether the chunk continues, and a part of it.
-func (o *outgoingSnapshot) makePayload(chunkBytes int) error {
-	if len(o.unsent) == 0 {
-		if err := o.readChunk(chunkBytes); err != nil {
-			return err
-		}
-		o.unsent = o.chunk
+// readResumePoint returns nil if the rest of payload is empty or null.
+func readResumePoint(payload *codec.Decoder) (point *resumePoint) {
+	if encoded := payload.ReadRest(); len(encoded) == 0 || json.Unmarshal(encoded, &point) != nil {
+		return nil
 	}
-	length := min(len(o.unsent), 2*chunkBytes)
-	o.payload = codec.AppendBool(codec.AppendUint(codec.AppendUint(o.payload[:0], o.id), o.number), length < len(o.unsent))
-	o.payload, o.unsent = append(o.payload, o.unsent[:length]...), o.unsent[length:]
-	return nil
-}
-
-// readChunk reads keys with values. The last chunk ends with an empty key.
-func (o *outgoingSnapshot) readChunk(chunkBytes int) (err error) {
-	if o.number == 1 {
-		if o.remaining, err = listStoredSpans(o.source, keys.ReplicatedSpaces, o.remaining[0]); err != nil {
-			return err
-		}
-	}
-	o.chunk = o.chunk[:0]
-	for ; len(o.remaining) > 0; o.remaining = o.remaining[1:] {
-		isFull := false
-		err := scanSpan(o.source, o.remaining[0], func(key, value []byte) bool {
-			o.chunk = codec.AppendBytes(codec.AppendBytes(o.chunk, key), value)
-			if isFull = len(o.chunk) >= chunkBytes; isFull {
-				o.remaining[0].Start = keys.MakeSuccessor(key)
-			}
-			return !isFull
-		})
-		if err != nil || isFull {
-			return err
-		}
-	}
-	o.chunk = codec.AppendBytes(o.chunk, "")
-	return nil
+	return point
 }
 
 func (s *Store) finishOutgoingSnapshot(outgoing *outgoingSnapshot, isDone bool) {
+	if outgoing.isAborted = outgoing.isReading; outgoing.isAborted {
+		return
+	}
 	s.outgoingSnapshots = slices.DeleteFunc(s.outgoingSnapshots, func(other *outgoingSnapshot) bool { return other == outgoing })
 	s.closeEngineSnapshot(outgoing.source)
 	switch {

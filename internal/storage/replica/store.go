@@ -23,7 +23,8 @@ import (
 const (
 	defaultLogSegmentBytes        = 32 << 20
 	defaultSnapshotChunkBytes     = 256 << 10
-	defaultSnapshotBytesPerSecond = 64 << 20
+	defaultSnapshotBytesPerSecond = 256 << 20
+	defaultSnapshotTableBytes     = 64 << 20
 )
 
 // LogDirectoryName is the subdirectory of the engine's Directory that Open creates for the Raft log.
@@ -90,6 +91,7 @@ type Store struct {
 	catchUp        catchUpPacer
 	applier        applier
 
+	snapshots         snapshotState
 	snapshotQueue     []snapshotTarget
 	outgoingSnapshots []*outgoingSnapshot
 	incomingSnapshots []*incomingSnapshot
@@ -109,6 +111,7 @@ func Open(config Config) (*Store, error) {
 	config.MaxBacklogBytes = cmp.Or(config.MaxBacklogBytes, defaultMaxBacklogBytes)
 	config.SnapshotChunkBytes = cmp.Or(config.SnapshotChunkBytes, defaultSnapshotChunkBytes)
 	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
+	config.SnapshotTableBytes = cmp.Or(config.SnapshotTableBytes, defaultSnapshotTableBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	if config.Execute == nil {
@@ -165,7 +168,11 @@ func (s *Store) Close() error {
 		err = errors.Join(err, snapshot.Close())
 	}
 	for _, incoming := range s.incomingSnapshots {
-		incoming.data.discard()
+		// The failure may be a full disk.
+		incoming.data.discardOpenTable()
+		if hasFailed || !incoming.isResumable {
+			incoming.data.discard()
+		}
 	}
 	return errors.Join(err, s.log.Close())
 }
