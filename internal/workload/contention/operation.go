@@ -2,6 +2,7 @@ package contention
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strconv"
 	"time"
@@ -16,8 +17,8 @@ type operation struct {
 	secondConnection *client.Connection
 	random           *rand.Rand
 	// sequence counts the operations of all clients of the role, from 1.
-	sequence  int
-	thinkTime time.Duration
+	sequence                   int
+	thinkTime, thinkTimeJitter time.Duration
 
 	// writeCount is what the operation adds to its role's storedQuery if it commits. It starts at 1.
 	writeCount int
@@ -36,7 +37,7 @@ func (o *operation) queryOn(connection *client.Connection, statement string, arg
 		return nil
 	}
 	if o.statement != "" {
-		time.Sleep(o.thinkTime)
+		time.Sleep(o.thinkTime + rand.N(o.thinkTimeJitter+1))
 	}
 	texts := make([]string, len(arguments))
 	for index, argument := range arguments {
@@ -71,8 +72,16 @@ func (o *operation) expectEqual(expected, actual any) {
 // chooseKey returns a random key from 1 to count.
 func (o *operation) chooseKey(count int) int { return 1 + o.random.IntN(count) }
 
+// skewExponent is that of Zipf's law in chooseSkewedKey.
+const skewExponent = 0.7
+
+// chooseSkewedKey is chooseKey in which a key's probability falls with its value.
+func (o *operation) chooseSkewedKey(count int) int {
+	total := math.Pow(float64(count+1), 1-skewExponent) - 1
+	return min(int(math.Pow(1+o.random.Float64()*total, 1/(1-skewExponent))), count)
+}
+
 // chooseKeyPair returns two different keys from 1 to count, in random order.
 func (o *operation) chooseKeyPair(count int) (first, second int) {
-	first = o.chooseKey(count)
-	return first, 1 + (first+o.random.IntN(count-1))%count
+	return chooseDistinctKeys(func() int { return o.chooseKey(count) })
 }

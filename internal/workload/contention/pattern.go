@@ -24,11 +24,11 @@ type role struct {
 	// isAutocommit omits BEGIN and COMMIT around run.
 	isAutocommit        bool
 	hasSecondConnection bool
-	// thinkTime separates statements, and interval operations.
-	thinkTime, interval time.Duration
-	run                 func(*operation)
+	// thinkTime and a random part of thinkTimeJitter separate statements. interval separates operations.
+	thinkTime, thinkTimeJitter, interval time.Duration
+	run                                  func(*operation)
 	// storedQuery returns the sum of operation.writeCount over the committed operations. It is empty for a reader.
 	storedQuery string
 }
 
-var patterns = slices.Concat(contentPatterns, blockPatterns, mixedPatterns)
+var patterns = slices.Concat(contentPatterns, blockPatterns, mixedPatterns, expandORMPatterns())

@@ -6,12 +6,15 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/baltra/baltradb/internal/workload/report"
 )
 
 // maxViolationCount bounds the wrong answers that a Result keeps.
 const maxViolationCount = 5
+
+const rateInterval = 10 * time.Second
 
 // Result is the outcome of one role of a pattern at one client count.
 type Result struct {
@@ -22,9 +25,13 @@ type Result struct {
 	RangeCount int `json:"range_count,omitempty"`
 	// Sample holds the latencies of all operations, and their errors by SQLSTATE.
 	report.Sample
-	CommitsPerSecond      float64 `json:"commits_per_second"`
-	StatementFailureCount int     `json:"statement_failure_count"`
-	CommitFailureCount    int     `json:"commit_failure_count"`
+	CommitsPerSecond float64 `json:"commits_per_second"`
+	// IntervalRates has the commits per second of each complete rateInterval.
+	IntervalRates []float64 `json:"interval_rates,omitempty"`
+	// RetriedCount is the number of operations that Options.Retry has repeated.
+	RetriedCount          int `json:"retried_count"`
+	StatementFailureCount int `json:"statement_failure_count"`
+	CommitFailureCount    int `json:"commit_failure_count"`
 	// AcknowledgedCount <= StoredCount <= AcknowledgedCount + AmbiguousCount, or there is a violation.
 	AcknowledgedCount int `json:"acknowledged_count"`
 	AmbiguousCount    int `json:"ambiguous_count"`
@@ -52,7 +59,7 @@ func JoinViolations(results []*Result) (err error) {
 
 // MakeTable returns a heading and one row per result.
 func MakeTable(results []*Result) [][]any {
-	rows := [][]any{{"PATTERN", "CLIENTS", "COMMITS/S", "P50 MS", "P99 MS", "FAILED AT STATEMENT", "AT COMMIT", "ACKNOWLEDGED", "STORED", "CHECK", "ERRORS"}}
+	rows := [][]any{{"PATTERN", "CLIENTS", "COMMITS/S", "SLOWEST 10 S", "P50 MS", "P99 MS", "RETRIED", "FAILED AT STATEMENT", "AT COMMIT", "ACKNOWLEDGED", "STORED", "CHECK", "ERRORS"}}
 	for _, r := range results {
 		formatShare := func(count int) string { return fmt.Sprintf("%.2f%%", 100*float64(count)/float64(max(r.Count, 1))) }
 		verdict, errorCounts := "ok", []string{}
@@ -62,9 +69,13 @@ func MakeTable(results []*Result) [][]any {
 		for _, cause := range slices.Sorted(maps.Keys(r.Errors)) {
 			errorCounts = append(errorCounts, fmt.Sprintf("%d (%s)", r.Errors[cause], cause))
 		}
+		slowestRate := "-"
+		if len(r.IntervalRates) > 0 {
+			slowestRate = fmt.Sprintf("%.0f", slices.Min(r.IntervalRates))
+		}
 		rows = append(rows, []any{
-			r.Name, r.ClientCount, fmt.Sprintf("%.0f", r.CommitsPerSecond), fmt.Sprintf("%.1f", r.P50), fmt.Sprintf("%.1f", r.P99),
-			formatShare(r.StatementFailureCount), formatShare(r.CommitFailureCount), r.AcknowledgedCount, r.StoredCount, verdict,
+			r.Name, r.ClientCount, fmt.Sprintf("%.0f", r.CommitsPerSecond), slowestRate, fmt.Sprintf("%.1f", r.P50), fmt.Sprintf("%.1f", r.P99),
+			formatShare(r.RetriedCount), formatShare(r.StatementFailureCount), formatShare(r.CommitFailureCount), r.AcknowledgedCount, r.StoredCount, verdict,
 			strings.Join(errorCounts, ", "),
 		})
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -13,6 +14,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/workload/client"
 )
 
@@ -23,6 +25,7 @@ type roleRunner struct {
 	*measurement
 	role         role
 	lastSequence atomic.Int64
+	startTime    time.Time
 
 	mutex  sync.Mutex
 	result *Result
@@ -30,6 +33,7 @@ type roleRunner struct {
 
 func newRoleRunner(m *measurement, role role) *roleRunner {
 	result := &Result{Name: path.Join(m.pattern.name, role.name), ClientCount: m.clientCount, ErrorExamples: map[string]string{}}
+	result.IntervalRates = make([]float64, m.Duration/rateInterval)
 	return &roleRunner{measurement: m, role: role, result: result}
 }
 
@@ -53,20 +57,20 @@ func (r *roleRunner) runClients(ctx context.Context) error {
 	if err := forEachClient(func(c *roleClient) error { return r.connect(ctx, c) }); err != nil {
 		return err
 	}
-	startTime := time.Now()
+	r.startTime = time.Now()
 	err := forEachClient(func(c *roleClient) error {
 		for ; ; time.Sleep(r.role.interval) {
 			if err := cmp.Or(ctx.Err(), r.connect(ctx, c)); err != nil {
 				return err
 			}
 			r.runOperation(c)
-			if time.Since(startTime) >= r.Duration {
+			if time.Since(r.startTime) >= r.Duration {
 				return nil
 			}
 		}
 	})
 	r.result.ComputePercentiles()
-	r.result.CommitsPerSecond = float64(r.result.Count-r.result.ErrorCount) / time.Since(startTime).Seconds()
+	r.result.CommitsPerSecond = float64(r.result.Count-r.result.ErrorCount) / time.Since(r.startTime).Seconds()
 	return err
 }
 
@@ -107,9 +111,21 @@ func (r *roleRunner) runOperation(c *roleClient) {
 			connection.SetDeadline(startTime.Add(r.Timeout))
 		}
 	}
+	sequence, seed := int(r.lastSequence.Add(1)), c.random.Uint64()
+	o, isRetried := r.attemptOperation(c, sequence, seed), false
+	for r.Retry && o.wrongAnswer == "" && slices.Contains(retriedCodes, client.GetSQLState(o.err)) {
+		o, isRetried = r.attemptOperation(c, sequence, seed), true
+	}
+	r.recordOperation(o, time.Since(startTime), isRetried)
+}
+
+var retriedCodes = []sqlstate.Code{sqlstate.SerializationFailure, sqlstate.DeadlockDetected}
+
+// attemptOperation chooses the same keys for the same seed.
+func (r *roleRunner) attemptOperation(c *roleClient, sequence int, seed uint64) *operation {
 	o := &operation{
-		connection: c.connections[0], secondConnection: c.connections[1], random: c.random,
-		sequence: int(r.lastSequence.Add(1)), thinkTime: r.role.thinkTime, writeCount: 1,
+		connection: c.connections[0], secondConnection: c.connections[1], random: rand.New(rand.NewPCG(seed, 0)),
+		sequence: sequence, thinkTime: r.role.thinkTime, thinkTimeJitter: r.role.thinkTimeJitter, writeCount: 1,
 	}
 	if r.role.isAutocommit {
 		r.role.run(o)
@@ -121,10 +137,10 @@ func (r *roleRunner) runOperation(c *roleClient) {
 			o.connection.Close()
 		}
 	}
-	r.recordOperation(o, time.Since(startTime))
+	return o
 }
 
-func (r *roleRunner) recordOperation(o *operation, latency time.Duration) {
+func (r *roleRunner) recordOperation(o *operation, latency time.Duration, isRetried bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if o.wrongAnswer != "" {
@@ -133,7 +149,13 @@ func (r *roleRunner) recordOperation(o *operation, latency time.Duration) {
 	if r.role.storedQuery == "" {
 		o.writeCount = 0
 	}
+	if isRetried {
+		r.result.RetriedCount++
+	}
 	if o.err == nil {
+		if index := int(time.Since(r.startTime) / rateInterval); index < len(r.result.IntervalRates) {
+			r.result.IntervalRates[index] += 1 / rateInterval.Seconds()
+		}
 		r.result.Add(latency, "")
 		r.result.AcknowledgedCount += o.writeCount
 		return

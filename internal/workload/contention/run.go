@@ -1,4 +1,4 @@
-// Package contention runs the transactions of ORMs and content management systems concurrently, without client retries,
+// Package contention runs the transactions of ORMs and content management systems concurrently,
 // and checks what was stored against what was acknowledged.
 package contention
 
@@ -35,6 +35,7 @@ type Options struct {
 	Duration   time.Duration `default:"3s" help:"Time in which a measurement starts operations."`
 	Timeout    time.Duration `default:"1m" help:"Limit on one operation, and on setting up or checking a database."`
 	Seed       uint64        `default:"1" help:"Seed of the keys."`
+	Retry      bool          `help:"Repeat a block after 40001 or 40P01, as an app must on PostgreSQL at SERIALIZABLE."`
 	Prepared   bool          `help:"Prepare statements. Default: use the unnamed statement, as node-postgres does."`
 	PaddingKiB int           `name:"padding-kib" placeholder:"N" help:"Store this much data before each table, and wait until the database has a range per table. Use twice the cluster's --max-range-bytes."`
 }
