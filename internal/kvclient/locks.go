@@ -238,7 +238,7 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || l.writeAttempt == writeRepeated || !t.locks.isInteractive() && !t.HasOnlyRead(),
 		IsOptional: !mode.LocksRows() && t.HasOnlyRead(),
 		IsNoWait:   mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(),
-		IsCommitting: t.locks.isInteractive() && t.costs.stage == admission.StageCommit, PrecedesRowLock: l.precedesRowLock,
+		IsCommitting: t.locks.isInteractive() && t.costs.stage == admission.StageCommit, PrecedesRowLock: l.precedesRowLock, HasShownSequenceValue: t.sequences.hasShownValue,
 		IsReplayable: (l.statement.IsReplayable || !t.locks.isInteractive()) && !l.isStreaming(), ReplayCount: restartCount, SessionID: l.options.SessionID,
 	}
 	if l.releaseEnd != 0 && l.spanLockPosition >= l.releaseStart {

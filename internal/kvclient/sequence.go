@@ -109,6 +109,9 @@ func (t *txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count i
 		}
 		return first, allocatedCount, t.CreateSequence(sequence.ID, *private)
 	}
+	if l := &t.locks; l.isInteractive() && l.statement.IsVisible && l.token != 0 {
+		t.sequences.hasShownValue = true
+	}
 	var response message.Response
 	advance := &message.AdvanceSequence{Sequence: sequence, Count: count}
 	if err := t.sequences.routeToSequence(ctx, sequence.ID, func(clusterKey []byte) error { return t.sequences.allocateValues(ctx, clusterKey, advance, &response) }); err != nil {

@@ -29,6 +29,8 @@ type sequenceClient struct {
 	lockedIDs []uint32
 	// values has one element for each locked sequence that has issued a value.
 	values []sequenceValue
+	// hasShownValue is message.Locker.HasShownSequenceValue.
+	hasShownValue bool
 	// token is zero, or is valid for the locks of lockedIDs and values. Only a transaction without read locks needs it.
 	token uint64
 }

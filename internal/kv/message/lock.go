@@ -42,7 +42,7 @@ const (
 	ModeExcludeAll
 	// ModeAccess waits for ModeExcludeAll, and is not kept.
 	ModeAccess
-	// ModeAdmission is the database's mutex. Home takes it by itself.
+	// ModeAdmission waits for a slot of the database's concurrency limit. Home requests it by itself.
 	ModeAdmission
 )
 
@@ -152,6 +152,8 @@ type Locker struct {
 	PrecedesRowLock bool
 	// HasCheckedKeys follows StatusIdleHolder, if no other transaction has locked a key that a bulk write of Locks stands for.
 	HasCheckedKeys bool
+	// HasShownSequenceValue is set if the client may have seen a sequence value that a replay would renew.
+	HasShownSequenceValue bool
 	// IsCommitting, IsReplayable and ReplayCount guide the choice of a deadlock's victim.
 	IsCommitting, IsReplayable bool
 	ReplayCount                int
@@ -184,6 +186,7 @@ func codeLocker(c *coder, locker *Locker) {
 	codeRecords(c, 18, &locker.RetainedReads, codeLock)
 	codeBool(c, 19, &locker.PrecedesRowLock)
 	codeBool(c, 20, &locker.HasCheckedKeys)
+	codeBool(c, 21, &locker.HasShownSequenceValue)
 }
 
 // Acquire does nothing but apply Request.Locker. It returns a snapshot at which the locks were held, and in

@@ -4,113 +4,144 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-// Two blocks that each change what the other's client has seen cannot both commit, and locks find that out too late.
-// So blocks run one at a time, under the admission lock, until their class has shown that it has no such pairs. Two classes
-// share that lock if neither has written an index that the other has used.
+// Two blocks that each change what the other's client has seen cannot both commit, and locks find that out too late. The share of
+// blocks that fail so is proportional to their concurrency, which one limit per database therefore bounds. See journal/concurrency-limit.md.
 
 // admissionSpan is a key that no row has.
 var admissionSpan = keys.Span{Start: keys.RelativeSpan.End}
 
 const (
-	// recentBlockCount is the number of committed blocks that the next one is compared with.
-	recentBlockCount = 32
-	// maxComparedLockCount bounds the reads, and the writes, of one block in that comparison.
-	maxComparedLockCount = 32
-	// minFootprintBlockCount is the number of blocks from which a class's footprint counts as known.
-	minFootprintBlockCount = 2
+	// The limit grows by the factor e over slowStartBlockCount blocks, or over steadyBlockCount once a block has failed. Each
+	// failure halves it, so at most about 1 / (steadyBlockCount * ln 2) of the blocks fail.
+	slowStartBlockCount, steadyBlockCount = 16, 2048
+	// A block that loses its slot counts as that many blocks, because admission cannot protect it.
+	slowStartReclaimWeight, steadyReclaimWeight = 8, 128
+	// A block loses its slot to a waiter after admissionTimeout without a request, and at the latest after maxAdmissionDuration.
+	admissionTimeout, maxAdmissionDuration = 200 * time.Millisecond, time.Second
 )
 
-// addToFootprint leaves out the catalog, which every block reads.
-func addToFootprint(footprint *message.Footprint, held *lock) {
-	if held.Mode == message.ModeAdmission || held.Span.IsWithin(systemIndexSpan) {
-		return
-	}
-	indexes := message.MakeIndexSet(held.Span)
-	footprint.Used |= indexes
-	if held.Mode >= message.ModeRow {
-		footprint.Written |= indexes
-	}
+// limiter bounds the concurrent blocks of the classes that can fail.
+type limiter struct {
+	message.ConcurrencyLimit
+	// holders have a slot each. They exceed the limit only after a decrease.
+	holders []*Owner
+	// decreaseSerial is the table's serial at the last decrease.
+	decreaseSerial uint64
+	// nextReclaimAt limits reclaimSlots to one pass per TickInterval.
+	nextReclaimAt time.Duration
 }
 
-var systemIndexSpan = keys.Span{Start: keys.RelativeSpan.Start, End: keys.MakeIndexSpan(keys.FirstUserIndexID).Start}
+func (l *limiter) getLimit() int { return 1 + l.Credit/steadyBlockCount }
 
-var fullFootprint = message.Footprint{Used: ^message.IndexSet(0), Written: ^message.IndexSet(0)}
-
-// predictFootprint returns the indexes that the next block of a class is expected to use.
-func (s *statistics) predictFootprint(class uint32) message.Footprint {
-	if found := s.get(class); found.BlockCount >= minFootprintBlockCount {
-		return found.Footprint
+// addCredit counts blockCount blocks that have run beside the holders without a failure.
+func (l *limiter) addCredit(blockCount int) {
+	if !l.HasFailed {
+		blockCount *= steadyBlockCount / invariants.VaryValue("slowStartBlockCount", slowStartBlockCount, 1)
 	}
-	return fullFootprint
+	l.Credit += blockCount * len(l.holders)
 }
 
 // admit precedes an owner's first lock.
 func (t *Table) admit(owner *Owner, now time.Duration) Outcome {
-	class := owner.locker.Class
-	switch {
-	case class == 0:
-		return Granted
-	case owner.isAdmitted || len(owner.locks) > 0:
+	switch class := owner.locker.Class; {
+	case class == 0 || owner.isAdmitted || len(owner.locks) > 0:
 		return Granted
 	case owner.IsAwaitingAdmission():
 		return Waiting
-	case !t.statistics.needsAdmission(class):
-		owner.isAdmitted = true
+	case owner.outcome == Granted && t.tryAdmit(owner, now):
 		return Granted
 	}
-	owner.footprint = t.statistics.predictFootprint(class)
-	outcome := t.submit(owner, []*lock{{Lock: message.Lock{Span: admissionSpan, Mode: message.ModeAdmission}, owner: owner}}, false, now)
-	owner.hasQueued = outcome == Waiting
-	return outcome
+	owner.hasQueued = true
+	return t.submit(owner, []*lock{{Lock: message.Lock{Span: admissionSpan, Mode: message.ModeAdmission}, owner: owner}}, false, now)
 }
 
-// block is what a committed block has shown its client, and what it has written.
-type block struct {
-	reads, writes []*lock
-}
-
-// Commit is Finish for an owner whose commit is ordered.
-func (t *Table) Commit(owner *Owner, now time.Duration) {
-	if owner.hasWrites && owner.locker.Class != 0 {
-		t.statistics.recordCommit(owner)
-	}
-	if owner.hasQueued && owner.hasWrites {
-		var committed block
-		for _, held := range owner.locks {
-			copied := &lock{Lock: held.Lock, predicate: held.predicate}
-			if held.Mode.IsWrite() && len(committed.writes) < maxComparedLockCount {
-				committed.writes = append(committed.writes, copied)
-			} else if held.IsVisible && held.Mode <= message.ModeRow && len(committed.reads) < maxComparedLockCount {
-				committed.reads = append(committed.reads, copied)
-			}
+// tryAdmit reports false if owner needs a slot and none is free. No slot is free while a settled request awaits one.
+func (t *Table) tryAdmit(owner *Owner, now time.Duration) bool {
+	if t.statistics.needsAdmission(owner.locker.Class) {
+		if len(t.limiter.holders) >= t.limiter.getLimit() {
+			return false
 		}
-		recent := t.statistics.recentBlocks
-		if slices.ContainsFunc(recent, committed.isUnsafeWith) {
-			t.statistics.recordUnsafePair(owner.locker.Class)
-		}
-		t.statistics.recentBlocks = append(recent[max(0, len(recent)+1-recentBlockCount):], committed)
+		t.limiter.holders, owner.holdsSlot = append(t.limiter.holders, owner), true
 	}
-	t.Finish(owner.txnID, now)
+	owner.isAdmitted, owner.admittedAt, owner.admissionSerial = true, now, t.IssueSerial()
+	return true
 }
 
-// isUnsafeWith reports whether each block changes what the other has shown, first at different reads. If both start with
-// the same read, its update lock orders them.
-func (b block) isUnsafeWith(other block) bool {
-	left, right := b.findFirstChangedRead(other), other.findFirstChangedRead(b)
-	return left != nil && right != nil && (!areOverlapping(left.Span, right.Span) || !left.predicate.HasSameFilter(right.predicate))
+func (t *Table) evaluateAdmission(waiter *Owner, now time.Duration) {
+	if t.tryAdmit(waiter, now) {
+		t.grant(waiter, now)
+	} else {
+		t.reclaimSlots(now)
+	}
 }
 
-func (b block) findFirstChangedRead(writer block) *lock {
-	for _, read := range b.reads {
-		if slices.ContainsFunc(writer.writes, func(write *lock) bool {
-			return areOverlapping(read.Span, write.Span) && getWriteConflict(read, write) != noConflict
-		}) {
-			return read
+// reclaimSlots takes the slots of the blocks that idle, wait or run for long, which must not hold up the whole database.
+func (t *Table) reclaimSlots(now time.Duration) {
+	l := &t.limiter
+	if now < l.nextReclaimAt {
+		return
+	}
+	l.nextReclaimAt = now + TickInterval
+	weight := slowStartReclaimWeight
+	if l.HasFailed {
+		weight = steadyReclaimWeight
+	}
+	for _, holder := range slices.Clone(l.holders) {
+		if now-holder.activeAt < admissionTimeout && now-holder.admittedAt < maxAdmissionDuration {
+			continue
+		} else if !holder.hasWrites && holder.request == nil && now-holder.busyAt >= readerTimeout {
+			t.statistics.recordIdleReader(holder)
+		}
+		// A lock wait is a sign of too much concurrency.
+		if holder.request == nil {
+			l.addCredit(weight)
+		}
+		t.releaseSlot(holder)
+	}
+}
+
+// releaseSlot does nothing if owner has none.
+func (t *Table) releaseSlot(owner *Owner) {
+	if !owner.holdsSlot {
+		return
+	}
+	l := &t.limiter
+	otherCount := len(l.holders) - 1
+	l.OverlapCount += otherCount
+	// A limit far above the concurrency in use has not been tested.
+	if owner.hasQueued || l.getLimit() < 2*otherCount {
+		l.addCredit(1)
+	}
+	l.holders, owner.holdsSlot = deleteElement(l.holders, owner), false
+	freeCount := l.getLimit() - len(l.holders)
+	for index := 0; index < len(t.waiters) && freeCount > 0; index++ {
+		if waiter := t.waiters[index]; waiter.IsAwaitingAdmission() {
+			t.unsettled = append(t.unsettled, waiter)
+			freeCount--
 		}
 	}
-	return nil
+}
+
+// recordFailure follows a deadlock that a replay of victim is unlikely to hide. The blocks that were admitted under an earlier
+// limit cause no further decrease.
+func (t *Table) recordFailure(victim *Owner) {
+	l := &t.limiter
+	if victim.locker.Class == 0 {
+		return
+	}
+	t.statistics.get(victim.locker.Class).BlindCommitCount = -1
+	if victim.admissionSerial <= l.decreaseSerial {
+		return
+	}
+	l.Credit = min(l.Credit/2, (len(t.owners)-1)*steadyBlockCount)
+	if !l.HasFailed {
+		// The slow start has outrun the evidence: one failure in OverlapCount pairs of blocks.
+		l.Credit, l.HasFailed = min(l.Credit, l.OverlapCount), true
+	}
+	l.decreaseSerial = t.serial
 }

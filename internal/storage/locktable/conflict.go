@@ -127,9 +127,7 @@ func getModeConflict(left, right *lock) conflict {
 		return getWriteConflict(left, right)
 	case right.Mode == message.ModeUpdate:
 		isConflict, reason = left.Mode == message.ModeUpdate && left.predicate.HasSameFilter(right.predicate), predictedConflict
-	case right.Mode < message.ModeRow:
-	case right.Mode == message.ModeAdmission:
-		isConflict = left.Mode == message.ModeAdmission && left.owner.footprint.ConflictsWith(right.owner.footprint)
+	case right.Mode < message.ModeRow, right.Mode == message.ModeAdmission:
 	case left.Mode == message.ModeUpdate && right.Mode.ExcludesRowWriters() && right.Mode != message.ModeExcludeAll:
 		isConflict, reason = left.Span.IsPoint() || right.Mode != message.ModeRow, predictedConflict
 	case right.Mode == message.ModeRow:

@@ -19,7 +19,7 @@ type edge struct {
 	isCertain bool
 	// isLikely is set if isCertain is, or if one of those predictions has been confirmed.
 	isLikely bool
-	// isVisible is set if the holder's client has seen values that the waiter may change.
+	// isVisible is set if the holder's client has seen values that the waiter may change, or that a replay may renew.
 	isVisible bool
 	// isRetained is set if lock.isRetained holds for a granted lock in the way, and the holder can still restart.
 	isRetained bool
@@ -41,7 +41,7 @@ func (t *Table) listEdges(waiter *Owner) (edges []edge) {
 			found.isHeld, found.isCertain = true, found.isCertain || reason != predictedConflict
 			found.isLikely = found.isLikely || found.isCertain || t.statistics.isConfirmed(requested) || t.statistics.isConfirmed(blocking)
 			found.isFirm = found.isFirm || !requested.Mode.IsRead() || blocking.Mode != message.ModeWrite
-			found.isVisible = found.isVisible || blocking.IsVisible && !blocking.Mode.IsWrite()
+			found.isVisible = found.isVisible || blocking.IsVisible && !blocking.Mode.IsWrite() || blocking.owner.locker.HasShownSequenceValue
 		}
 	})
 	for _, reader := range waiter.yieldedTo {
@@ -122,7 +122,7 @@ func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
 			t.restartWithRowLocks(broken, now)
 		default:
 			if broken.isVisible || !broken.holder.locker.IsReplayable {
-				t.statistics.recordFailure(broken.holder.locker.Class)
+				t.recordFailure(broken.holder)
 			}
 			t.finishRequest(broken.holder, Deadlock)
 		}

@@ -90,7 +90,9 @@ func (t *Table) Import(owners []message.LockOwner, resumedAt, now time.Duration)
 		owner := t.Enter(entry.TxnID, &entry.Locker, now)
 		owner.token, owner.isTerminated = entry.Locker.Token, entry.IsTerminated
 		owner.expiresAt, owner.busyAt = resumedAt+entry.RemainingLease, resumedAt-entry.IdleTime
-		owner.footprint, owner.admittedAt = t.statistics.predictFootprint(entry.Locker.Class), now
+		if owner.isAdmitted && entry.Locker.Class != 0 {
+			t.tryAdmit(owner, now)
+		}
 		t.importLocks(owner, entry.Locker.Locks)
 	}
 	for index := range owners {
@@ -119,7 +121,7 @@ func (t *Table) importLocks(owner *Owner, locks []message.Lock) {
 
 // ExportStatistics returns what the table has learned, apart from the older generation of shapes.
 func (t *Table) ExportStatistics() *message.LockStatistics {
-	exported := &message.LockStatistics{BlockCount: t.statistics.blockCount, ContendedIndexes: t.GetContendedIndexes()}
+	exported := &message.LockStatistics{BlockCount: t.statistics.blockCount, ContendedIndexes: t.GetContendedIndexes(), Limit: t.limiter.ConcurrencyLimit}
 	for _, id := range slices.Sorted(maps.Keys(t.statistics.shapes)) {
 		exported.Shapes = append(exported.Shapes, t.statistics.shapes[id].ShapeStatistics)
 	}
@@ -128,7 +130,7 @@ func (t *Table) ExportStatistics() *message.LockStatistics {
 
 // ImportStatistics applies a result of ExportStatistics.
 func (t *Table) ImportStatistics(imported *message.LockStatistics) {
-	t.statistics.blockCount = imported.BlockCount
+	t.statistics.blockCount, t.limiter.ConcurrencyLimit = imported.BlockCount, imported.Limit
 	for remaining := imported.ContendedIndexes; remaining != 0; remaining &= remaining - 1 {
 		t.statistics.contention.add(remaining&-remaining, minRowWaitCount)
 	}

@@ -16,10 +16,6 @@ const (
 	// readerTimeout is the idle time after which an owner loses its locks, unless it has written or is
 	// known to write after such reads.
 	readerTimeout = 160 * time.Millisecond
-	// admissionTimeout is that time for the admission lock, which any owner loses.
-	admissionTimeout = 200 * time.Millisecond
-	// Even an active owner loses it after maxAdmissionDuration, or after maxFullAdmissionDuration with fullFootprint.
-	maxAdmissionDuration, maxFullAdmissionDuration = IdleWaitTimeout, time.Second
 	// optionalWaitTimeout is the wait after which an owner that has only read continues without locks.
 	optionalWaitTimeout = time.Second
 	// IdleWaitTimeout is how long a serialization conflict makes a request wait for a holder whose client sends nothing.
@@ -38,7 +34,7 @@ func (t *Table) Tick(now time.Duration) {
 		case waiter.locker.IsOptional && !pending.isAdmission() && now-pending.since >= t.getOptionalWaitTimeout(waiter, now) &&
 			!t.statistics.expectsWrite(waiter) && !t.hasExplicitBlocker(waiter):
 			t.decline(waiter)
-		case pending.blocker == nil || pending.blocker.request == nil || pending.isAdmission() && !pending.blocker.IsAwaitingAdmission():
+		case pending.blocker == nil || pending.blocker.request == nil:
 			t.evaluate(waiter, false, now)
 		}
 	}
@@ -92,13 +88,8 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 	case holder.expiresAt <= now:
 		t.end(holder)
 		return true
-	case waiter.request.isAdmission() && now-holder.admittedAt >= holder.getMaxAdmissionDuration():
-		return t.forfeitAdmission(holder)
-	case now-holder.activeAt < readerTimeout, now-holder.activeAt < admissionTimeout && waiter.request.isAdmission():
+	case now-holder.activeAt < readerTimeout, holder.request != nil:
 		return false
-	case holder.request != nil:
-		// Whatever the holder waits for must not hold up the whole database.
-		return waiter.request.isAdmission() && t.forfeitAdmission(holder)
 	}
 	idleTime, expectsWrite := now-holder.busyAt, t.statistics.expectsWrite(holder)
 	// A running statement may still write, but is no reason to wait without end.
@@ -108,9 +99,6 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 		t.statistics.recordIdleReader(holder)
 		t.end(holder)
 		return true
-	case waiter.request.isAdmission():
-		t.statistics.recordIdleWriter(holder)
-		return t.forfeitAdmission(holder)
 	case held.reason == predictedConflict:
 		return !expectsWrite || idleTime >= IdleWaitTimeout
 	case held.reason == explicitConflict || idleTime < IdleWaitTimeout:
@@ -126,23 +114,6 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 		t.finishRequest(waiter, IdleHolder)
 	}
 	return false
-}
-
-func (o *Owner) getMaxAdmissionDuration() time.Duration {
-	if o.footprint == fullFootprint {
-		return maxFullAdmissionDuration
-	}
-	return maxAdmissionDuration
-}
-
-func (t *Table) forfeitAdmission(holder *Owner) bool {
-	holder.locks = slices.DeleteFunc(holder.locks, func(held *lock) bool {
-		if held.Mode == message.ModeAdmission {
-			t.remove(held)
-		}
-		return held.Mode == message.ModeAdmission
-	})
-	return true
 }
 
 // MarkUnused applies message.Heartbeat.UnusedKeys.

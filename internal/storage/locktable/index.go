@@ -23,7 +23,9 @@ type lock struct {
 	isUnused bool
 	// isRetained is set if restartWithRowLocks has granted the lock.
 	isRetained bool
-	size       int
+	// isContended is set if the read has met another owner's of the same shape, and isCredited once a write has followed it.
+	isContended, isCredited bool
+	size                    int
 }
 
 const (

@@ -49,7 +49,7 @@ func (r *request) isEmpty() bool {
 	return !r.isAdmission() && bytes.Equal(r.locks[0].Span.Start, admissionSpan.Start)
 }
 
-// IsAwaitingAdmission reports whether the owner waits for the database's mutex, to which no lock timeout applies.
+// IsAwaitingAdmission reports whether the owner waits for a slot of the database's concurrency limit, to which no lock timeout applies.
 func (o *Owner) IsAwaitingAdmission() bool { return o.request != nil && o.request.isAdmission() }
 
 // Acquire requests locks, which it does not retain. Repeating a request keeps its position in the queue.
@@ -86,6 +86,9 @@ func (t *Table) IsBlocked(txnID uint64, requested *message.Lock, ignoresQueue bo
 	return isBlocked
 }
 
+// maxComparedLockCount bounds the writes that RecordCommittedWrites examines.
+const maxComparedLockCount = 32
+
 // RecordCommittedWrites learns which of the owner's reads precede writes. The locks of its last statement may reach the
 // table only in this way.
 func (t *Table) RecordCommittedWrites(owner *Owner, writes []message.Lock) {
@@ -113,6 +116,7 @@ func (t *Table) prepare(owner *Owner, locks []message.Lock) (missing []*lock) {
 		candidate, isCovered := &lock{Lock: requested, owner: owner}, false
 		t.visitOverlapping(requested.Span, func(held *lock) bool {
 			if held.owner != owner || !held.isGranted {
+				candidate.isContended = candidate.isContended || held.owner != owner && requested.Shape != 0 && held.Shape == requested.Shape && held.Mode.IsRead() && requested.Mode.IsRead()
 				return true
 			}
 			candidate.isUpgrade = true
@@ -207,23 +211,25 @@ func (t *Table) visitBlockers(waiter *Owner, visit func(requested, blocking *loc
 
 // evaluate grants the waiter's request, ends it, or attaches it to one of its blockers.
 func (t *Table) evaluate(waiter *Owner, isNoWait bool, now time.Duration) {
+	if waiter.request.isAdmission() {
+		t.evaluateAdmission(waiter, now)
+		return
+	}
 	var holders []holderConflict
 	var blocker *Owner
 	if waiter.request.since < now {
 		// A prediction can expire during the wait.
 		t.reviseUpdateLocks(waiter, waiter.request.locks)
 	}
-	if !waiter.request.isAdmission() || t.statistics.needsAdmission(waiter.locker.Class) {
-		t.visitBlockers(waiter, func(_, blocking *lock, reason conflict) {
-			switch {
-			case blocking.isGranted:
-				holders = addHolder(holders, holderConflict{blocking.owner, reason})
-			case blocker == nil || blocking.owner.request.ticket > blocker.request.ticket:
-				// Behind the last earlier request, a long queue costs one evaluation per grant.
-				blocker = blocking.owner
-			}
-		})
-	}
+	t.visitBlockers(waiter, func(_, blocking *lock, reason conflict) {
+		switch {
+		case blocking.isGranted:
+			holders = addHolder(holders, holderConflict{blocking.owner, reason})
+		case blocker == nil || blocking.owner.request.ticket > blocker.request.ticket:
+			// Behind the last earlier request, a long queue costs one evaluation per grant.
+			blocker = blocking.owner
+		}
+	})
 	for _, reader := range waiter.yieldedTo {
 		if !reader.isEnded {
 			holders = addHolder(holders, holderConflict{reader, serializationConflict})
@@ -270,11 +276,8 @@ func (t *Table) grant(owner *Owner, now time.Duration) {
 	for _, added := range granted {
 		switch {
 		case added.Mode == message.ModeAdmission:
-			owner.isAdmitted, owner.admittedAt = true, now
-			if !t.statistics.needsAdmission(owner.locker.Class) {
-				t.remove(added)
-				continue
-			}
+			t.remove(added)
+			continue
 		case added.Mode == message.ModeAccess:
 			t.remove(added)
 			owner.grantSerial = t.IssueSerial()

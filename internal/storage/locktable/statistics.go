@@ -15,13 +15,11 @@ const (
 	// A shape counts as one that precedes a write, and a class as one that writes, for initialTrustCount executions
 	// from the start, and for renewedTrustCount after each that did.
 	initialTrustCount, renewedTrustCount = 32, 4096
-	// A class needs minSafeCount consecutive safe blocks to be exempt from admission, and renewedSafeCount once it has had
-	// an unsafe pair. Each failure multiplies that by failurePenalty.
-	minSafeCount, renewedSafeCount, maxSafeCount, failurePenalty = 32, 256, 8192, 4
-	// A class is also exempt after minBlindCommitCount commits, while none has shown its client what it has read.
+	// Each write adds renewedTrustCount to the prediction of its read, within these bounds. An execution beside another of the same
+	// rows counts as contendedReadWeight, so a busy row is locked for update only while one in 32 of its reads precedes a write.
+	minTrustCount, maxTrustCount, contendedReadWeight = -2 * renewedTrustCount, 8 * renewedTrustCount, renewedTrustCount / 32
+	// A class is exempt from admission after minBlindCommitCount commits, while none has shown its client what it has read.
 	minBlindCommitCount = 2
-	// idleSafeCount is the credit for a block that idled, which admission cannot protect.
-	idleSafeCount = 8
 	// minObservedBlockCount is the number of blocks from which the statistics are stored for the next leader.
 	minObservedBlockCount = 64
 )
@@ -30,22 +28,33 @@ const (
 type statistics struct {
 	// A shape that is not used during one generation is forgotten.
 	shapes, olderShapes map[uint32]*shape
-	recentBlocks        []block
 	blockCount          int
 	contention          contention
 }
 
 type shape struct {
 	message.ShapeStatistics
-	// countedOwner is the arrival of the last owner that PrecedesWrite has counted.
-	countedOwner uint64
+	// countedOwner is the arrival of the last owner that PrecedesWrite has counted, and creditedOwner that of the last whose write it has.
+	countedOwner, creditedOwner uint64
 }
 
 var confirmedPrediction = message.Prediction{RemainingCount: renewedTrustCount, IsConfirmed: true}
 
-func weakenPrediction(p *message.Prediction) {
-	if p.RemainingCount--; p.RemainingCount <= 0 {
-		*p = message.Prediction{}
+// weakenPrediction counts one execution. A negative count keeps a rare write from restoring the prediction.
+func weakenPrediction(p *message.Prediction, isContended bool) {
+	if isContended && (p.IsConfirmed || p.RemainingCount <= 0) {
+		p.RemainingCount = max(p.RemainingCount-contendedReadWeight, minTrustCount)
+	} else if p.RemainingCount > 0 {
+		p.RemainingCount--
+	}
+	p.IsConfirmed = p.IsConfirmed && p.RemainingCount > 0
+}
+
+// creditWrite counts each owner once.
+func (s *shape) creditWrite(owner *Owner) {
+	if p := &s.PrecedesWrite; s.creditedOwner != owner.arrival {
+		s.creditedOwner, p.RemainingCount = owner.arrival, min(p.RemainingCount+renewedTrustCount, maxTrustCount)
+		p.IsConfirmed = p.RemainingCount > 0
 	}
 }
 
@@ -56,7 +65,7 @@ func (s *statistics) get(id uint32) *shape {
 	}
 	if found = s.olderShapes[id]; found == nil {
 		initial := message.Prediction{RemainingCount: invariants.VaryValue("initialTrustCount", initialTrustCount, 1)}
-		found = &shape{ShapeStatistics: message.ShapeStatistics{ID: id, PrecedesWrite: initial, Writes: initial, RequiredSafeCount: minSafeCount}}
+		found = &shape{ShapeStatistics: message.ShapeStatistics{ID: id, PrecedesWrite: initial, Writes: initial}}
 	}
 	if s.shapes == nil || len(s.shapes) >= maxShapeCount {
 		s.shapes, s.olderShapes = map[uint32]*shape{}, s.shapes
@@ -87,10 +96,10 @@ func (s *statistics) isConfirmed(read *lock) bool {
 
 func (s *statistics) needsAdmission(class uint32) bool {
 	found := s.get(class)
-	return found.Writes.RemainingCount > 0 && found.SafeCount < found.RequiredSafeCount && found.BlindCommitCount < minBlindCommitCount
+	return found.Writes.RemainingCount > 0 && found.BlindCommitCount < minBlindCommitCount
 }
 
-// recordCommit follows a block that has written. One without a visible read is in no unsafe pair, because its replay
+// recordCommit follows a block that has written. One without a visible read cannot fail, because its replay
 // shows no difference.
 func (s *statistics) recordCommit(owner *Owner) {
 	isVisibleRead := func(held *lock) bool {
@@ -115,9 +124,10 @@ func (s *statistics) recordOverlap(read, write *lock) {
 	}
 	// A row lock counts, because the write lock that follows may reach home only with the commit.
 	isWritten := write.Mode == message.ModeRow && read.Span.IsPoint() || write.Mode.IsWrite() && !write.isTentative() && getWriteConflict(read, write) != noConflict
-	if read.Mode.IsRead() && read.Shape != 0 && isWritten {
-		s.getRead(&read.Lock).PrecedesWrite = confirmedPrediction
-		s.getRead(&message.Lock{Span: queryLockSpan, LockOrigin: read.LockOrigin}).PrecedesWrite = confirmedPrediction
+	if read.Mode.IsRead() && read.Shape != 0 && isWritten && !read.isCredited {
+		read.isCredited = true
+		s.getRead(&read.Lock).creditWrite(read.owner)
+		s.getRead(&message.Lock{Span: queryLockSpan, LockOrigin: read.LockOrigin}).creditWrite(read.owner)
 	}
 }
 
@@ -134,22 +144,14 @@ func (s *statistics) recordEnd(owner *Owner) {
 		return
 	}
 	s.blockCount++
-	class := s.get(owner.locker.Class)
-	weakenPrediction(&class.Writes)
-	if owner.hasQueued {
-		class.SafeCount++
-	}
-	if len(owner.locks) > 0 {
-		class.BlockCount++
-	}
+	weakenPrediction(&s.get(owner.locker.Class).Writes, false)
 	for _, held := range owner.locks {
-		addToFootprint(&class.Footprint, held)
-		if held.Mode != message.ModeUpdate {
+		if held.Mode != message.ModeUpdate && !held.isContended {
 			continue
 		}
 		if read := s.getRead(&held.Lock); read.countedOwner != owner.arrival {
 			read.countedOwner = owner.arrival
-			weakenPrediction(&read.PrecedesWrite)
+			weakenPrediction(&read.PrecedesWrite, held.isContended)
 		}
 	}
 }
@@ -162,29 +164,10 @@ func (s *statistics) recordIdleReader(owner *Owner) {
 			*unconfirmed = message.Prediction{}
 		}
 	}
-	s.recordIdleWriter(owner)
 	drop(&s.get(owner.locker.Class).Writes)
 	for _, held := range owner.locks {
 		if held.Mode == message.ModeUpdate {
 			drop(&s.getRead(&held.Lock).PrecedesWrite)
 		}
 	}
-}
-
-func (s *statistics) recordIdleWriter(owner *Owner) {
-	s.get(owner.locker.Class).SafeCount += idleSafeCount
-}
-
-// recordUnsafePair precedes the recordEnd that counts the same block.
-func (s *statistics) recordUnsafePair(class uint32) {
-	unsafe := s.get(class)
-	unsafe.SafeCount, unsafe.RequiredSafeCount = -1, max(unsafe.RequiredSafeCount, renewedSafeCount)
-}
-
-func (s *statistics) recordFailure(class uint32) {
-	failed := s.get(class)
-	if failed.SafeCount >= failed.RequiredSafeCount {
-		failed.RequiredSafeCount = min(failurePenalty*failed.RequiredSafeCount, maxSafeCount)
-	}
-	failed.SafeCount, failed.BlindCommitCount = 0, -1
 }

@@ -33,6 +33,7 @@ type Table struct {
 	// tokenBase makes tokens differ from those of every other table.
 	tokenBase  uint64
 	statistics statistics
+	limiter    limiter
 	// finishedIDs is a ring. Without it, a delayed request would hold its locks for a whole lease.
 	finishedIDs   []uint64
 	finishedCount int
@@ -70,10 +71,11 @@ type Owner struct {
 	hasUnusedLocks bool
 	// isAdmitted is set once the owner needs no admission, hasQueued if it has waited for that.
 	isAdmitted, hasQueued bool
-	// footprint is the scope of the admission lock, and admittedAt the time of its grant.
-	footprint  message.Footprint
-	admittedAt time.Duration
-	demotion   demotion
+	// holdsSlot is set while the owner is among limiter.holders, which it joined at admittedAt and admissionSerial.
+	holdsSlot       bool
+	admittedAt      time.Duration
+	admissionSerial uint64
+	demotion        demotion
 	// isPinned keeps the locks of a commit that has its version, whatever its coordinator does.
 	isPinned bool
 	// isTerminated marks an owner that holds nothing, and remains to refuse the transaction's requests.
@@ -201,6 +203,14 @@ func (t *Table) Finish(txnID uint64, now time.Duration) {
 	}
 }
 
+// Commit is Finish for an owner whose commit is ordered.
+func (t *Table) Commit(owner *Owner, now time.Duration) {
+	if owner.IsWritingBlock() {
+		t.statistics.recordCommit(owner)
+	}
+	t.Finish(owner.txnID, now)
+}
+
 // IsFinished reports whether the transaction is among the last ones that were passed to Finish. The table may be nil.
 func (t *Table) IsFinished(txnID uint64) bool {
 	return t != nil && slices.Contains(t.finishedIDs, txnID)
@@ -212,6 +222,7 @@ func (t *Table) end(owner *Owner) {
 		return
 	}
 	t.statistics.recordEnd(owner)
+	t.releaseSlot(owner)
 	owner.isEnded = true
 	if owner.request != nil {
 		t.finishRequest(owner, Canceled)
@@ -236,7 +247,7 @@ func (t *Table) RollBack(owner *Owner, locker *message.Locker, now time.Duration
 	owner.hasWrites = false
 	owner.locks = slices.DeleteFunc(owner.locks, func(held *lock) bool {
 		switch {
-		case held.Mode.IsRead() || held.Mode == message.ModeAdmission:
+		case held.Mode.IsRead():
 		case held.Position < locker.ReleaseStart || held.Position >= locker.ReleaseEnd:
 			owner.hasWrites = true
 		case !owner.locker.LocksReads || held.isPatch() || held.Mode > message.ModeCommit:
@@ -306,9 +317,10 @@ func (t *Table) ReleaseExpired(now time.Duration) {
 
 // Close ends every owner, and so returns the table's memory to the node.
 func (t *Table) Close(now time.Duration) {
+	t.limiter.holders = nil
 	for _, owner := range t.listOwners() {
 		// The block has not ended, so it must not count in the statistics of its class.
-		owner.isPinned, owner.locker.Class = false, 0
+		owner.isPinned, owner.holdsSlot, owner.locker.Class = false, false, 0
 		t.end(owner)
 	}
 	t.settle(now)

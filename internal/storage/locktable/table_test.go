@@ -240,42 +240,6 @@ func TestWaitForAnEscalatedRowLockEndsOnlyIfThatIsUnused(t *testing.T) {
 	require.Equal(t, IdleHolder, updater.poll())
 }
 
-// runQueuedBlocks commits count blocks that each wait for the previous one, and reports whether the last had to.
-func runQueuedBlocks(f *fixture, count int, listIDs func(index int) []int) (isQueued bool) {
-	var previous *transaction
-	for index := range count {
-		block := f.beginBlock(7)
-		isQueued = block.acquire() == Waiting
-		if previous != nil {
-			previous.commit()
-		}
-		for _, id := range listIDs(index) {
-			require.Equal(f.t, Granted, block.acquire(makeShownRead(7, id)))
-		}
-		for _, id := range listIDs(index) {
-			require.Equal(f.t, Granted, block.acquire(makeLock(message.ModeWrite, id)))
-		}
-		previous = block
-	}
-	previous.commit()
-	return isQueued
-}
-
-func TestAdmissionEndsOnlyForAClassWithoutUnsafePairs(t *testing.T) {
-	require.True(t, runQueuedBlocks(newFixture(t), minSafeCount-1, func(int) []int { return []int{1, 2} }))
-	require.False(t, runQueuedBlocks(newFixture(t), minSafeCount+3, func(int) []int { return []int{1, 2} }))
-	require.True(t, runQueuedBlocks(newFixture(t), 10*minSafeCount, func(index int) []int { return []int{index % 2, 1 - index%2} }))
-	// One unsafe pair raises the threshold.
-	getKeys := func(index int) []int {
-		if index == 5 {
-			return []int{2, 1}
-		}
-		return []int{1, 2}
-	}
-	require.True(t, runQueuedBlocks(newFixture(t), renewedSafeCount, getKeys))
-	require.False(t, runQueuedBlocks(newFixture(t), renewedSafeCount+recentBlockCount+10, getKeys))
-}
-
 func TestClassWithoutVisibleReadsNeedsNoAdmission(t *testing.T) {
 	f := newFixture(t)
 	commitBlock := func(locks ...message.Lock) {
@@ -360,17 +324,6 @@ func (f *fixture) handOver() (encodedSize int) {
 	return len(encoded)
 }
 
-func TestHandoverKeepsWhetherAClassNeedsAdmission(t *testing.T) {
-	for _, blockCount := range []int{minSafeCount - 1, minSafeCount + 3} {
-		f := newFixture(t)
-		runQueuedBlocks(f, blockCount, func(int) []int { return []int{1, 2} })
-		expected := f.ExportStatistics()
-		f.handOver()
-		require.Equal(t, expected, f.ExportStatistics())
-		require.Equal(t, blockCount < minSafeCount, f.statistics.needsAdmission(7))
-	}
-}
-
 func TestHandoverKeepsAWriterBehindTheReaderThatPassedItsLock(t *testing.T) {
 	f := newFixture(t)
 	reader, writer := f.begin(), f.begin()
@@ -401,40 +354,6 @@ func TestHandoverStoresASharedPredicateOnce(t *testing.T) {
 	require.Less(t, f.handOver(), lockCount*operandSize/2)
 	require.Equal(t, size, f.size)
 	require.Equal(t, locks[0].Predicate, f.Find(reader.id).locks[lockCount-1].Predicate)
-}
-
-func TestAdmissionSeparatesOnlyClassesThatShareAnIndex(t *testing.T) {
-	f := newFixture(t)
-	startBlock := func(class, indexID uint32) (*transaction, Outcome) {
-		block, row := f.beginBlock(class), makeShownRead(class, 0)
-		row.Span.Start, row.Mode = append(keys.AppendIndexID(nil, indexID), byte(class)), message.ModeRow
-		return block, block.acquire(message.Lock{Span: keys.CatalogSpan}, row)
-	}
-	indexIDs := []uint32{1: keys.FirstUserIndexID, 2: keys.FirstUserIndexID + 1, 3: keys.FirstUserIndexID}
-	for index := range uint32(3 * minFootprintBlockCount) {
-		block, _ := startBlock(1+index%3, indexIDs[1+index%3])
-		block.commit()
-	}
-	for index, expected := range []Outcome{Granted, Granted, Waiting} {
-		_, outcome := startBlock(uint32(1+index), indexIDs[1+index])
-		require.Equal(t, expected, outcome, "class %d", 1+index)
-	}
-	_, outcome := startBlock(4, keys.FirstUserIndexID+2)
-	require.Equal(t, Waiting, outcome, "a new class may use any index")
-}
-
-func TestLongActiveBlockLosesTheAdmissionLock(t *testing.T) {
-	for earlierCount, expectedDuration := range map[int]time.Duration{1: maxFullAdmissionDuration, minFootprintBlockCount: maxAdmissionDuration} {
-		f := newFixture(t)
-		runQueuedBlocks(f, earlierCount, func(int) []int { return []int{1} })
-		long, next := f.beginBlock(7), f.beginBlock(8)
-		for f.now < expectedDuration {
-			require.Equal(t, Granted, long.acquire(makeLock(message.ModeRow, 1)))
-			require.Equal(t, Waiting, next.acquire(makeLock(message.ModeRow, 2)))
-			f.advance(TickInterval)
-		}
-		require.Equal(t, Granted, next.poll())
-	}
 }
 
 func TestManyExclusiveSpansBecomeOne(t *testing.T) {

@@ -1,0 +1,145 @@
+package locktable
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv/message"
+)
+
+// startBlocks starts blockCount blocks that each read and lock a row of their own, and returns those that were admitted.
+// It rolls back the others.
+func startBlocks(f *fixture, blockCount int) (admitted []*transaction) {
+	for range blockCount {
+		if block := f.beginBlock(7); block.lockOwnRow() == Granted {
+			admitted = append(admitted, block)
+		} else {
+			f.Finish(block.id, f.now)
+		}
+	}
+	return admitted
+}
+
+func (x *transaction) lockOwnRow() Outcome {
+	row := makeShownRead(7, int(x.id))
+	row.Mode = message.ModeRow
+	return x.acquire(row)
+}
+
+// runClosedLoop commits blockCount blocks of clientCount clients.
+func runClosedLoop(f *fixture, clientCount, blockCount int) {
+	var running []*transaction
+	for remainingCount := blockCount; remainingCount > 0; remainingCount-- {
+		for len(running) < min(clientCount, remainingCount) {
+			running = append(running, f.beginBlock(7))
+			running[len(running)-1].lockOwnRow()
+		}
+		require.Equal(f.t, Granted, running[0].poll())
+		running[0].commit()
+		running = running[1:]
+	}
+}
+
+// failPairs makes each two of blocks deadlock, and then ends all.
+func failPairs(f *fixture, blocks []*transaction) {
+	for pair := range slices.Chunk(blocks, 2) {
+		require.Equal(f.t, Waiting, pair[0].acquire(makeLock(message.ModeRow, int(pair[1].id))))
+		require.Equal(f.t, Deadlock, pair[1].acquire(makeLock(message.ModeRow, int(pair[0].id))))
+	}
+	for _, block := range blocks {
+		f.Finish(block.id, f.now)
+	}
+}
+
+func TestLimitGrowsOnlyWithTheConcurrencyInUse(t *testing.T) {
+	f := newFixture(t)
+	runClosedLoop(f, 1, 1000)
+	require.Equal(t, 1, f.limiter.getLimit())
+	runClosedLoop(f, 8, 1000)
+	require.InDelta(t, 16, len(startBlocks(f, 100)), 2)
+}
+
+func TestSimultaneousFailuresHalveTheLimitOnce(t *testing.T) {
+	f := newFixture(t)
+	f.limiter.ConcurrencyLimit = message.ConcurrencyLimit{Credit: 31 * steadyBlockCount, HasFailed: true}
+	for _, expected := range []int{16, 8, 4} {
+		failPairs(f, startBlocks(f, 100))
+		require.Equal(t, expected, f.limiter.getLimit())
+	}
+	runClosedLoop(f, 64, steadyBlockCount)
+	require.Equal(t, 12, f.limiter.getLimit())
+}
+
+func TestFirstFailureLowersTheLimitByItsFrequency(t *testing.T) {
+	for safeCount, expected := range map[int]int{100: 1, 10_000: 7} {
+		f := newFixture(t)
+		runClosedLoop(f, 8, safeCount)
+		failPairs(f, startBlocks(f, 8))
+		require.Equal(t, expected, f.limiter.getLimit(), "after %d blocks", safeCount)
+	}
+}
+
+func TestHandoverKeepsTheLimitAndItsSlots(t *testing.T) {
+	f := newFixture(t)
+	runClosedLoop(f, 8, 100)
+	limit := f.limiter.getLimit()
+	startBlocks(f, 3)
+	expected := f.ExportStatistics()
+	f.handOver()
+	require.Equal(t, expected.Limit, f.ExportStatistics().Limit)
+	require.Len(t, startBlocks(f, 100), limit-3)
+}
+
+func TestIdleOrLongBlockLosesItsSlot(t *testing.T) {
+	for _, isActive := range []bool{false, true} {
+		f := newFixture(t)
+		long, next := startBlocks(f, 1)[0], f.beginBlock(8)
+		for ; next.lockOwnRow() == Waiting; f.advance(TickInterval) {
+			if isActive {
+				require.Equal(t, Granted, long.poll())
+			}
+		}
+		require.Equal(t, map[bool]any{false: admissionTimeout, true: maxAdmissionDuration}[isActive], f.now)
+	}
+}
+
+func TestUpdateLocksFollowTheShareOfWrites(t *testing.T) {
+	for _, test := range []struct {
+		writeInterval                   int
+		isContended, expectsUpdateLocks bool
+	}{{10, true, true}, {200, true, false}, {200, false, true}} {
+		f := newFixture(t)
+		read := makeShownRead(1, 1)
+		startReader := func() *transaction {
+			block := f.beginBlock(1)
+			block.locker.SkipsAdmission = true
+			block.acquire(read)
+			return block
+		}
+		for index := range 1000 {
+			block := startReader()
+			if test.isContended {
+				earlier := block
+				block = startReader()
+				earlier.commit()
+			}
+			if index%test.writeInterval == 0 {
+				require.Equal(t, Granted, block.acquire(makeLock(message.ModeWrite, 1)))
+			}
+			block.commit()
+			require.True(t, index < 200 || f.statistics.predictsWrite(&read) == test.expectsUpdateLocks, "%+v, block %d", test, index)
+		}
+	}
+}
+
+func TestVictimIsTheBlockThatHasShownNoSequenceValue(t *testing.T) {
+	f := newFixture(t)
+	older, younger := f.begin(), f.begin()
+	younger.locker.HasShownSequenceValue = true
+	require.Equal(t, Granted, older.acquire(makeLock(message.ModeRow, 1)))
+	require.Equal(t, Granted, younger.acquire(makeLock(message.ModeRow, 2)))
+	require.Equal(t, Waiting, younger.acquire(makeLock(message.ModeRow, 1)))
+	require.Equal(t, Deadlock, older.acquire(makeLock(message.ModeRow, 2)))
+}
