@@ -48,7 +48,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 	}
 	// The caches are allocated outside the Go heap. A fifth is left for the program, compactions and the allocators' overhead.
 	cacheSize := c.getMemorySize() / 3
-	process.ConfigureRuntime(c.CPUs, c.MinimizeCPUs, c.getMemorySize()-cacheSize-c.getMemorySize()/5)
+	process.ConfigureRuntime(c.CPUs, c.MinimizeCPUs, process.MakeStorageHeapPolicy(c.getMemorySize()-cacheSize-c.getMemorySize()/5))
 
 	group, ctx := errgroup.WithContext(signalContext)
 	// identity is nil until the node serves.
@@ -121,7 +121,7 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		return err
 	}
 	// The rest is for the program's code, the parser's C heap, and allocations that the watchdog has yet to end.
-	process.ConfigureRuntime(c.CPUs, c.MinimizeCPUs, c.getMemorySize()/4*3)
+	process.ConfigureRuntime(c.CPUs, c.MinimizeCPUs, process.MakeQueryHeapPolicy(c.getMemorySize()/4*3))
 	process.ReserveDescriptors()
 	eventloop.SetMode(c.EventLoop)
 	return querynode.Run(ctx, querynode.Config{

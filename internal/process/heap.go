@@ -2,9 +2,9 @@ package process
 
 import (
 	"os"
-	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,64 +17,105 @@ import (
 // slowly, because a page fault can take 20 µs on a virtual machine, and a burst that touches a gigabyte stalls for seconds.
 // See journal/heap-headroom.md.
 const (
-	minHeadroom, maxHeadroom = 128 << 20, 1 << 30
-	// The headroom grows by up to headroomStep per collection, until they are collectionInterval apart.
-	headroomStep       = 32 << 20
-	collectionInterval = 10 * time.Second
+	minHeadroom = 128 << 20
+	// The headroom grows by up to headroomStep per headroomInterval. Each step stops all goroutines for a moment.
+	headroomStep, headroomInterval = 64 << 20, 2 * time.Second
 )
+
+// HeapPolicy says how much memory a node spends to make garbage collections rare.
+type HeapPolicy struct {
+	// heapLimit bounds the Go heap, in bytes. The headroom grows to maxHeadroom, or until collections are collectionInterval apart.
+	heapLimit, maxHeadroom int64
+	collectionInterval     time.Duration
+}
+
+// MakeStorageHeapPolicy leaves most of heapLimit to the kernel's page cache. The live heap of a storage node is marked quickly.
+func MakeStorageHeapPolicy(heapLimit int64) HeapPolicy {
+	return HeapPolicy{heapLimit, min(1<<30, heapLimit/8), 10 * time.Second}
+}
+
+// MakeQueryHeapPolicy aims at the interval at which Go collects anyway. Marking a query node's plans and catalogs takes about half a
+// second, which then affects less than 1% of the requests.
+func MakeQueryHeapPolicy(heapLimit int64) HeapPolicy {
+	return HeapPolicy{heapLimit, min(4<<30, heapLimit/2), 2 * time.Minute}
+}
 
 // ballast provides the least headroom. Its pages are never touched, so never resident.
 var ballast []byte
 
-// configureCollector tunes the garbage collector for a heap of at most heapLimit bytes.
-func configureCollector(heapLimit int64) {
-	limit := min(maxHeadroom, heapLimit/8)
-	ballast = make([]byte, min(minHeadroom, limit))
+// isHeadroomGrowing is set while the goal recedes as the heap approaches it.
+var isHeadroomGrowing atomic.Bool
+
+// configureCollector tunes the garbage collector.
+func configureCollector(policy HeapPolicy) {
+	ballast = make([]byte, min(minHeadroom, policy.heapLimit/8))
 	// Go zeroes an allocation that starts on a used page, which makes all of it resident.
 	_ = unix.Madvise(ballast[:len(ballast)&^(os.Getpagesize()-1)], unix.MADV_DONTNEED)
-	debug.SetMemoryLimit(heapLimit + int64(len(ballast)))
-	if limit > minHeadroom {
-		go adaptHeadroom(limit)
+	debug.SetMemoryLimit(policy.heapLimit + int64(len(ballast)))
+	if len(ballast) == minHeadroom {
+		go adaptHeadroom(policy)
 	}
 }
 
-// adaptHeadroom varies the headroom between minHeadroom and limit, for the rest of the process's life.
-func adaptHeadroom(limit int64) {
-	liveSize := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for headroom := int64(minHeadroom); ; {
-		startTime := clock.System.Now()
-		waitForCollection()
-		headroom = getNextHeadroom(headroom, limit, clock.System.Now()-startTime)
-		metrics.Read(liveSize)
-		debug.SetGCPercent(int(100 + 100*(headroom-minHeadroom)/max(minHeadroom, int64(liveSize[0].Value.Uint64()))))
+// adaptHeadroom runs for the rest of the process's life.
+func adaptHeadroom(policy HeapPolicy) {
+	controller := headroomController{policy: policy, headroom: minHeadroom}
+	for percent := 100; ; {
+		time.Sleep(headroomInterval + clock.GetAlignedDelay(clock.System.Now(), 2*sampleInterval))
+		heap, previousPercent := readHeapState(), percent
+		if percent = int(100 + 100*(controller.addSample(heap)-minHeadroom)/max(minHeadroom, int64(heap.liveSize))); percent != previousPercent {
+			debug.SetGCPercent(percent)
+		}
+		isHeadroomGrowing.Store(controller.elapsed < policy.collectionInterval/10*9 && controller.headroom < policy.maxHeadroom)
 	}
 }
 
-// getNextHeadroom follows a collection that came interval after the previous one.
-func getNextHeadroom(headroom, limit int64, interval time.Duration) int64 {
-	required := float64(headroom) * float64(collectionInterval) / float64(interval)
-	return max(minHeadroom, int64(min(required, float64(headroom+headroomStep), float64(limit))))
+// headroomController raises the collector's goal just ahead of the allocations. A node that allocates less than a step per interval
+// therefore does not collect early, and a burst finds little untouched memory below the goal.
+type headroomController struct {
+	policy          HeapPolicy
+	headroom        int64
+	collectionCount uint64
+	// elapsed is the time since the last collection, and garbageSize what has been allocated since.
+	elapsed     time.Duration
+	garbageSize int64
 }
 
-func waitForCollection() {
-	collected := make(chan struct{})
-	// A small object without pointers could share its allocation with a live one.
-	runtime.AddCleanup(new(*byte), func(channel chan struct{}) { close(channel) }, collected)
-	<-collected
+// addSample is called once per headroomInterval, and returns the headroom for the next.
+func (c *headroomController) addSample(heap heapState) int64 {
+	c.elapsed += headroomInterval
+	if heap.collectionCount != c.collectionCount {
+		if c.elapsed >= c.policy.collectionInterval/10*9 {
+			c.headroom = min(c.headroom, int64(float64(c.garbageSize)*float64(c.policy.collectionInterval)/float64(c.elapsed)))
+		} else {
+			c.headroom += headroomStep
+		}
+		c.collectionCount, c.elapsed = heap.collectionCount, 0
+	} else if c.elapsed < c.policy.collectionInterval && heap.isNearCollection() {
+		c.headroom += headroomStep
+	}
+	c.headroom, c.garbageSize = max(minHeadroom, min(c.headroom, c.policy.maxHeadroom)), int64(heap.allocatedSize)-int64(heap.liveSize)
+	return c.headroom
 }
 
 // heapState holds sizes in bytes. A collection ends at about goalSize.
-type heapState struct{ liveSize, allocatedSize, goalSize uint64 }
+type heapState struct{ liveSize, allocatedSize, goalSize, collectionCount uint64 }
 
 func readHeapState() heapState {
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/cycles/total:gc-cycles"},
+	}
 	metrics.Read(samples)
-	return heapState{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64()}
+	return heapState{samples[0].Value.Uint64(), samples[1].Value.Uint64(), samples[2].Value.Uint64(), samples[3].Value.Uint64()}
 }
 
-// isNearLongCollection reports whether a collection that marks for over 100 ms may start soon.
+// isNearCollection reports whether a collection may start within the next headroomStep. Go starts one early enough to end at the goal,
+// for which it has needed up to half of the live size, and after at most 95% of the growth.
+func (h heapState) isNearCollection() bool {
+	return h.allocatedSize+headroomStep+max(h.liveSize/2, h.goalSize/20) >= h.goalSize
+}
+
+// isNearLongCollection reports whether a collection that marks for over 100 ms may start soon. The live size includes the ballast.
 func (h heapState) isNearLongCollection() bool {
-	// Go starts a collection after 70% or more of the growth to its goal. The live size includes the ballast.
-	const minLiveSize, minGrowthPercent = minHeadroom + 128<<20, 65
-	return h.liveSize >= minLiveSize && 100*h.allocatedSize >= (100-minGrowthPercent)*h.liveSize+minGrowthPercent*h.goalSize
+	return h.liveSize >= minHeadroom+128<<20 && h.isNearCollection() && !isHeadroomGrowing.Load()
 }

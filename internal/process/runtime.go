@@ -23,19 +23,19 @@ func GetAvailableMemory() int64 {
 	return int64(size)
 }
 
-// ConfigureRuntime limits the process to cpuCount processors, unless that is zero, and tunes the garbage collector for
-// a Go heap of at most heapLimit bytes. GOGC and GOMEMLIMIT take precedence.
+// ConfigureRuntime limits the process to cpuCount processors, unless that is zero, and tunes the garbage collector by
+// heapPolicy. GOGC and GOMEMLIMIT take precedence.
 //
 // minimizesProcessors lets a node under light or moderate load run on one to three processors. That saves 19 to 28% of its
 // CPU time, and is off by default because it added 1 to 4 ms to a read on virtual machines. Turn it on where CPU time is billed
 // and that latency is acceptable. See journal/processor-count.md.
-func ConfigureRuntime(cpuCount int, minimizesProcessors bool, heapLimit int64) {
+func ConfigureRuntime(cpuCount int, minimizesProcessors bool, heapPolicy HeapPolicy) {
 	if cpuCount > 0 {
 		runtime.GOMAXPROCS(cpuCount)
 	}
 	adaptProcessorCount(minimizesProcessors)
 	go maintainHugePages()
 	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
-		configureCollector(heapLimit)
+		configureCollector(heapPolicy)
 	}
 }
