@@ -37,6 +37,7 @@ type FleetOptions struct {
 	Users         int           `default:"20" json:"users" help:"Users in an active database; each has 10 posts."`
 	SizeSigma     float64       `json:"size_sigma,omitempty" help:"Give the active databases log-normal sizes with this sigma, the median of --users, and at most 200 MB."`
 	Pages         bool          `json:"pages,omitempty" help:"Send a fifth of the operations in pages of five dependent statements."`
+	PagesOver     string        `enum:",tcp,http" default:"" json:"pages_over,omitempty" placeholder:"TRANSPORT" help:"Send only such pages, from pools (tcp) or with one request per statement (http)."`
 	Rate          float64       `default:"2000" json:"rate" help:"App-mix operations per second from this generator."`
 	ClosedLoop    bool          `json:"closed_loop" help:"Ignore --rate, and keep every connection busy. This measures throughput and CPU time at saturation, not latency."`
 	Clients       int           `json:"clients" placeholder:"N" help:"With --closed-loop, run N operations at a time, each on a database chosen by Zipf's law. Default: one on every connection."`
@@ -61,6 +62,8 @@ type fleet struct {
 func RunFleet(ctx context.Context, environment Environment, options FleetOptions) (*report.Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
+	} else if _, isCluster := environment.Target.(*client.Cluster); options.PagesOver == "http" && !isCluster {
+		return nil, errors.New("--pages-over http does not support --postgres-url")
 	}
 	f := newFleet(newGenerator("fleet", environment, options.Options, options), options)
 	switch options.Step {
@@ -188,14 +191,16 @@ func (f *fleet) measureTenants(ctx context.Context, tenants []*activeTenant) (*r
 // addAppMix gives each active database one connection, and divides the rest by share of the traffic.
 func (f *fleet) addAppMix(arrivals *stream) []*activeTenant {
 	mix := app.FullMix
-	if f.options.Pages {
+	if f.options.PagesOver != "" {
+		mix, arrivals.peakRate = app.PageMix[len(app.FullMix):], arrivals.peakRate/app.PageStatementCount
+	} else if f.options.Pages {
 		mix, arrivals.peakRate = app.PageMix, arrivals.peakRate/app.PageMixWeight
 	}
 	details := make([]*report.Series, len(mix))
 	for index, operation := range mix {
 		details[index] = f.recorder.AddDetail(operation.Name)
 	}
-	if f.options.Pages {
+	if f.options.Pages || f.options.PagesOver != "" {
 		details[len(mix)-1].ExtraOperationCount = app.PageStatementCount - 1
 	}
 	if arrivals.isClosedLoop = f.options.ClosedLoop; !arrivals.isClosedLoop {
@@ -212,6 +217,9 @@ func (f *fleet) addAppMix(arrivals *stream) []*activeTenant {
 	for index := range tenants {
 		share := app.GetZipfShare(index, f.activeCount)
 		tenants[index] = f.newActiveTenant(f.makeName(index), index, min(poolSizeLimit, 1+int(share*float64(extraCount))))
+		for _, pooled := range tenants[index].pool {
+			pooled.usesHTTP = f.options.PagesOver == "http"
+		}
 		f.addTenantQueue(arrivals, share, tenants[index], mix, details)
 	}
 	return tenants

@@ -23,10 +23,10 @@ var errNotOpened = errors.New("database could not be read before the run")
 
 // pooledConnection is one connection of an app's pool. It reconnects after a failure.
 type pooledConnection struct {
-	target                 client.Target
-	name                   string
-	usesPreparedStatements bool
-	connection             *client.Connection
+	target                           client.Target
+	name                             string
+	usesPreparedStatements, usesHTTP bool
+	connection                       *client.Connection
 }
 
 // use runs operation, which must end within timeout.
@@ -40,6 +40,10 @@ func (p *pooledConnection) use(ctx context.Context, timeout time.Duration, opera
 			return addDatabaseName(p.name, err)
 		}
 		p.connection, connection.UsesPreparedStatements = connection, p.usesPreparedStatements
+		if p.usesHTTP {
+			cluster := p.target.(*client.Cluster)
+			connection.UseHTTP(cluster.HTTPEndpoints[rand.IntN(len(cluster.HTTPEndpoints))], cluster.MakeConfig(p.name), timeout)
+		}
 	}
 	p.connection.SetDeadline(deadline)
 	return addDatabaseName(p.name, operation(p.connection))

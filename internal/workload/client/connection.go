@@ -35,6 +35,8 @@ type Connection struct {
 	login          loginObserver
 	statementNames map[string]string
 	parameters     [][]byte
+	// queryOverHTTP is nil before UseHTTP.
+	queryOverHTTP func(Statement) (Rows, error)
 }
 
 // connect opens a connection whose deadline is that of ctx.
@@ -109,6 +111,9 @@ func sendCopyData(frontend *pgproto3.Frontend, source io.Reader) error {
 
 // Query runs one statement with the extended protocol.
 func (c *Connection) Query(statement string, arguments ...string) (Rows, error) {
+	if c.queryOverHTTP != nil {
+		return c.queryOverHTTP(Statement{Text: statement, Arguments: arguments})
+	}
 	c.parameters = c.parameters[:0]
 	for _, argument := range arguments {
 		c.parameters = append(c.parameters, []byte(argument))

@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/http"
 	"net/url"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -62,18 +63,41 @@ func (e HTTPEndpoint) QueryBatch(ctx context.Context, config *pgconn.Config, sta
 	if err != nil {
 		return nil, err
 	}
-	var decoded struct{ Results []struct{ Rows [][]*string } }
-	if err := json.Unmarshal(body, &decoded); err != nil {
-		return nil, err
-	}
+	var decoded struct{ Results []httpResult }
+	err = json.Unmarshal(body, &decoded)
 	for _, result := range decoded.Results {
-		rows := make(Rows, len(result.Rows))
-		for index, row := range result.Rows {
-			for _, value := range row {
-				rows[index] = append(rows[index], *cmp.Or(value, new("NULL")))
-			}
-		}
-		results = append(results, rows)
+		results = append(results, result.convertRows())
 	}
-	return results, nil
+	return results, err
+}
+
+// Query runs one statement.
+func (e HTTPEndpoint) Query(ctx context.Context, config *pgconn.Config, statement Statement) (Rows, error) {
+	var result httpResult
+	body, err := e.Post(ctx, config, statement)
+	if err == nil {
+		err = json.Unmarshal(body, &result)
+	}
+	return result.convertRows(), err
+}
+
+type httpResult struct{ Rows [][]*string }
+
+func (r httpResult) convertRows() Rows {
+	rows := make(Rows, len(r.Rows))
+	for index, row := range r.Rows {
+		for _, value := range row {
+			rows[index] = append(rows[index], *cmp.Or(value, new("NULL")))
+		}
+	}
+	return rows
+}
+
+// UseHTTP makes Query send each statement to endpoint, in a request of its own with the credentials of config.
+func (c *Connection) UseHTTP(endpoint HTTPEndpoint, config *pgconn.Config, timeout time.Duration) {
+	c.queryOverHTTP = func(statement Statement) (Rows, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), timeout)
+		defer cancel()
+		return endpoint.Query(ctx, config, statement)
+	}
 }
