@@ -20,10 +20,11 @@ func startSuspendingEcho(t *testing.T) (client net.Conn, server *rawio.Conn, rea
 	client, server = connectPair(t)
 	t.Cleanup(func() { client.Close(); server.Close() })
 	readError = make(chan error, 1)
+	reader := rawio.MakeIdleReader(server, server)
 	var echoInput func(*eventloop.Task)
 	echoInput = func(task *eventloop.Task) {
 		for buffer := make([]byte, 8); ; {
-			size, err := server.Read(buffer)
+			size, err := reader.Read(buffer)
 			if errors.Is(err, rawio.ErrWouldBlock) {
 				server.SuspendReader(echoInput)
 				return
@@ -38,7 +39,6 @@ func startSuspendingEcho(t *testing.T) (client net.Conn, server *rawio.Conn, rea
 	}
 	go eventloop.RunPooled(func(task *eventloop.Task) {
 		server.SetReader(task)
-		server.SetNonBlocking(true)
 		echoInput(task)
 	})
 	return client, server, readError

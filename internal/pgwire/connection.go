@@ -52,6 +52,7 @@ type connection struct {
 	certificateHash []byte
 	isTunnel        bool
 	input           inputBuffer
+	idleReader      rawio.IdleReader
 	// session is nil until the client has authenticated. publishedSession is the same, for other goroutines.
 	session          *sql.Session
 	publishedSession atomic.Pointer[sql.Session]
@@ -128,10 +129,7 @@ func (c *connection) readStatementMessage() (message, error) {
 // continueIdleRead reads a message unless err is set, and resumes the session. If there is no input, it suspends the task instead.
 func (c *connection) continueIdleRead(err error) (next message, _ error) {
 	if err == nil && c.tcp != nil && c.input.isEmpty() {
-		c.tcp.SetNonBlocking(true)
-		err = c.input.fillPooled(c.transport)
-		c.tcp.SetNonBlocking(false)
-		if errors.Is(err, rawio.ErrWouldBlock) {
+		if err = c.input.fillPooled(&c.idleReader); errors.Is(err, rawio.ErrWouldBlock) {
 			c.tcp.SuspendReader(c.resumeSession)
 			return next, errStageQueued
 		}

@@ -5,6 +5,7 @@ import (
 	"runtime/debug"
 
 	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -56,6 +57,9 @@ func (c *connection) queueKeyExchange() error {
 }
 
 func (c *connection) queueLogin(parameters startupParameters) error {
+	if c.tcp != nil {
+		c.idleReader = rawio.MakeIdleReader(c.tcp, c.transport)
+	}
 	c.ticket.QueueLogin(parameters.databaseName, c.makeResumeFunc(func(task *eventloop.Task) {
 		c.task = task
 		c.runStage(func() error {

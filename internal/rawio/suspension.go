@@ -7,12 +7,8 @@ import (
 	"github.com/baltra/baltradb/internal/eventloop"
 )
 
-// ErrWouldBlock is the result of a non-blocking read without input. It is a temporary net.Error, so a tls.Conn stays usable after it.
+// ErrWouldBlock is the result of an IdleReader without input. It is a temporary net.Error, so a tls.Conn stays usable after it.
 var ErrWouldBlock error = syscall.EAGAIN
-
-// SetNonBlocking makes later reads return ErrWouldBlock in place of waiting. They also do so, without a system call, once after a
-// read that has left no input. Only the reader may call it.
-func (c *Conn) SetNonBlocking(isNonBlocking bool) { c.isNonBlocking = isNonBlocking }
 
 // SuspendReader follows ErrWouldBlock. After its body has returned, the task of SetReader calls next when a read may succeed or fail.
 func (c *Conn) SuspendReader(next func(*eventloop.Task)) {
