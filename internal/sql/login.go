@@ -174,7 +174,7 @@ func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot,
 	} else {
 		s.meter.Charge(admission.ConnectionCost)
 	}
-	s.activity.session.StartTime = time.Now()
+	s.activity.session.StartTime, s.activity.session.RoleOID = time.Now(), s.runner.Session.GetSessionRole()
 	s.Suspend()
 	l.engine.sessions.publish(s)
 	return s, snapshot, nil

@@ -20,7 +20,7 @@ func openWithSharedIndexID(t *testing.T, setup, reusingName, ownerName string) *
 	sqltest.Connect(t, url).Run(setup)
 	editStoredCatalog(t, node, "shop", func(before *catalog.Catalog, editor *catalog.Editor) {
 		cloneOwner := func(name string) (catalog.Object, *catalog.IndexID) {
-			relation := before.FindRelation(catalog.SearchPath{"public"}, "", name)
+			relation := before.FindRelation(catalog.MakeSearchPath("public"), "", name)
 			if relation.Sequence != nil {
 				sequence, err := catalog.Clone(before, relation.Sequence)
 				require.NoError(t, err)

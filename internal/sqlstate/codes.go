@@ -4,6 +4,8 @@ package sqlstate
 const (
 	SuccessfulCompletion                            Code = "00000"
 	Warning                                         Code = "01000"
+	PrivilegeNotRevoked                             Code = "01006"
+	PrivilegeNotGranted                             Code = "01007"
 	ConnectionException                             Code = "08000"
 	ConnectionDoesNotExist                          Code = "08003"
 	ConnectionFailure                               Code = "08006"

@@ -25,6 +25,7 @@ const (
 type Session struct {
 	ProcessID                                              int32
 	State                                                  State
+	RoleOID                                                uint32 // The role that has logged in.
 	ApplicationName, ClientAddress, Query                  string
 	StartTime, TransactionTime, QueryTime, StateChangeTime time.Time
 	AdvisoryLocks                                          []AdvisoryLock

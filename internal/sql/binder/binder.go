@@ -40,6 +40,7 @@ const compiledExprSize, exprsPerMemoryCheck = 512, 1024
 type Binder struct {
 	plan.Binding
 	Options plan.Options
+	accessState
 	// storedTextDepth is positive while stored SQL text is bound, to which the statement's variables and
 	// positions do not apply.
 	storedTextDepth int

@@ -355,7 +355,7 @@ var keywordFunctions = map[string]struct {
 	"CURRENT_ROLE":      {"current_user", types.Name},
 	"CURRENT_USER":      {"current_user", types.Name},
 	"USER":              {"current_user", types.Name},
-	"SESSION_USER":      {"current_user", types.Name},
+	"SESSION_USER":      {"session_user", types.Name},
 	"CURRENT_CATALOG":   {"current_database", types.Name},
 	"CURRENT_SCHEMA":    {"current_schema", types.Name},
 }

@@ -108,9 +108,9 @@ func (b *Binder) bindNamedRelation(s *scope, name *pg.RangeVar) (*plan.Source, *
 		return b.bindTransitionTable(s, name)
 	}
 	if sequence := b.Options.Catalog.FindRelation(b.getSearchPath(), name.Schemaname, name.Relname).Sequence; sequence != nil {
-		return b.bindTable(describeSequence(sequence), name.Alias)
+		return b.bindReadTable(s, describeSequence(sequence), name.Alias)
 	}
-	source, result := b.bindTable(b.resolveTable(name), name.Alias)
+	source, result := b.bindReadTable(s, b.resolveTable(name), name.Alias)
 	// A view is bound outside of s.
 	if source.Query != nil && source.Query.CallsStableRoutine {
 		s.recordStableCall()
@@ -172,6 +172,7 @@ func (b *Binder) bindView(source *plan.Source) {
 	if slices.Contains(b.openViews, view) {
 		b.failf(sqlstate.InvalidObjectDefinition, `infinite recursion detected in rules for relation "%s"`, view.Name)
 	}
+	defer b.useViewOwner(getViewOwner(view))()
 	b.openViews = append(b.openViews, view)
 	b.storedTextDepth++
 	node, err := parser.ParseStatement(view.Query)
@@ -330,5 +331,6 @@ func (b *Binder) findUsingColumn(r *relation, name, side string) *plan.Expr {
 	if found == nil {
 		b.failf(sqlstate.UndefinedColumn, `column "%s" specified in USING clause does not exist in %s table`, name, side)
 	}
+	b.recordColumnRead(found)
 	return found
 }

@@ -24,6 +24,11 @@ type mutationBinder struct {
 	base           plan.MutationBase
 	// output is the affected row, as RETURNING sees it.
 	output *relation
+	// targetUse belongs to target, and baseUses to the base of each of views. See registerUses.
+	targetUse *relationUse
+	baseUses  []*relationUse
+	// storedSource reads the rows that the statement changes. It is nil for INSERT.
+	storedSource *plan.Source
 }
 
 // mutationStatement has the clauses that all data-modifying statements share.
@@ -48,6 +53,7 @@ func (b *Binder) bindMutation(parent *scope, node *pg.Node) *plan.Query {
 		m.bindTarget(statement.MergeStmt, "merge into", listMergeEvents(statement.MergeStmt)...)
 		m.bindMerge(statement.MergeStmt)
 	}
+	m.authorizeMutation()
 	for _, target := range m.tables.tables {
 		for _, definition := range target.ListTables() {
 			if !slices.Contains(b.Tables, definition) {
@@ -66,6 +72,7 @@ func (m *mutationBinder) bindTarget(statement mutationStatement, action string, 
 	m.location = 0
 	m.resolveViews(events)
 	m.check(CheckWritable(m.table))
+	m.registerUses()
 	m.TargetTables = append(m.TargetTables, m.target, m.table)
 	var err error
 	m.base.Target, err = m.tables.bindTable(m.table)
@@ -85,7 +92,7 @@ func (m *mutationBinder) bindTarget(statement mutationStatement, action string, 
 // bindStoredRows returns a Modify without actions, with the locking source and the relation of the rows it changes.
 func (m *mutationBinder) bindStoredRows(command string, name *pg.RangeVar) (*plan.Modify, *plan.Source, *relation) {
 	source, stored := m.bindTable(m.table, name.Alias)
-	stored.name = m.base.Alias
+	stored.name, m.storedSource = m.base.Alias, source
 	node := &plan.Modify{MutationBase: m.base, Command: command}
 	if m.table.Kind == catalog.KindView {
 		node.ViewColumns = source.Columns

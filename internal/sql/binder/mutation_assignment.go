@@ -13,7 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-func (m *mutationBinder) resolveTargetColumn(target *pg.ResTarget) int {
+func (m *mutationBinder) resolveTargetColumn(target *pg.ResTarget, privilege catalog.Privileges) int {
 	m.setLocation(target.Location)
 	position := m.target.FindColumn(target.Name)
 	if position < 0 {
@@ -23,6 +23,7 @@ func (m *mutationBinder) resolveTargetColumn(target *pg.ResTarget) int {
 		}
 		m.Fail(err)
 	}
+	m.requireAssignment(privilege, position)
 	return m.mapPosition(position)
 }
 
@@ -61,7 +62,11 @@ func (m *mutationBinder) bindDefaultOf(column *catalog.Column, position int) *pl
 	if column.GetDefault() == "" {
 		return plan.NewConstant(types.Null, column.Type)
 	}
-	return m.assignToColumn(position, m.bindStoredExpr(column.GetDefault()))
+	value := m.bindStoredExpr(column.GetDefault())
+	if column.Identity != catalog.IdentityNone {
+		value.Call = builtins.MakeIdentityCall(value.Call)
+	}
+	return m.assignToColumn(position, value)
 }
 
 // bindValueList is bindExprList that returns nil for the keyword DEFAULT.
@@ -85,7 +90,7 @@ func (m *mutationBinder) bindSetClause(s *scope, stored *relation, targets []*pg
 	var wholePositions []int
 	for i, node := range targets {
 		target := node.GetResTarget()
-		position := m.resolveTargetColumn(target)
+		position := m.resolveTargetColumn(target, catalog.PrivilegeUpdate)
 		slot := slices.Index(result.Positions, position)
 		if slot < 0 {
 			slot = len(result.Positions)

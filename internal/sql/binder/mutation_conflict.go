@@ -97,6 +97,10 @@ func dropParameterProofs(proof *plan.Expr) *plan.Expr {
 func (m *mutationBinder) resolveArbiterConstraint(name string) *catalog.Index {
 	m.location = 0
 	if index := m.table.FindIndex(name); index != nil && index.Constraint != catalog.ConstraintNone {
+		if m.target == m.table {
+			m.targetUse.requirePrivilege(catalog.PrivilegeSelect, index.GetKeyColumnIDs()...)
+		}
+		m.targetUse.requirePrivilege(catalog.PrivilegeSelect)
 		return index
 	}
 	if slices.ContainsFunc(m.table.Checks, func(check *catalog.Check) bool { return check.Name == name }) ||

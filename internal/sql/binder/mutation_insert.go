@@ -66,7 +66,7 @@ func (m *mutationBinder) bindInsertColumns(targets []*pg.Node, override pg.Overr
 	columns := insertColumns{targets: targets, override: override}
 	for _, node := range targets {
 		target := node.GetResTarget()
-		position := m.resolveTargetColumn(target)
+		position := m.resolveTargetColumn(target, catalog.PrivilegeInsert)
 		if earlier := slices.Index(columns.positions, position); earlier >= 0 && (len(target.Indirection) == 0 || !columns.isPartial(earlier)) {
 			m.failf(sqlstate.DuplicateColumn, `column "%s" specified more than once`, target.Name)
 		}
@@ -78,6 +78,7 @@ func (m *mutationBinder) bindInsertColumns(targets []*pg.Node, override pg.Overr
 // fillImplicitColumns makes an implicit column list the first valueCount columns of the target.
 func (m *mutationBinder) fillImplicitColumns(columns *insertColumns, valueCount int) {
 	for len(columns.targets) == 0 && len(columns.positions) < min(valueCount, len(m.target.Columns)) {
+		m.requireAssignment(catalog.PrivilegeInsert, len(columns.positions))
 		position := m.mapPosition(len(columns.positions))
 		if slices.Contains(columns.positions, position) {
 			m.failf(sqlstate.SyntaxError, `multiple assignments to same column "%s"`, m.table.Columns[position].Name)

@@ -92,7 +92,7 @@ func (b *tableBinder) bindDefault(target *plan.WritableTable, position int, sour
 }
 
 func (b *tableBinder) newDefault(column *catalog.Column, expression *plan.Expression) *plan.Default {
-	result, call := &plan.Default{Expression: expression}, expression.Root
+	result, call := &plan.Default{Expression: expression, IsIdentity: column.Identity != catalog.IdentityNone}, expression.Root
 	if call.Kind == plan.ExprCast {
 		result.Cast, call = call.Cast, call.Args[0]
 	}

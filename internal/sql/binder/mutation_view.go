@@ -24,6 +24,7 @@ type viewLayer struct {
 
 // analyzeView returns the layer of view, or the reason why that is not automatically updatable.
 func analyzeView(options plan.Options, view *catalog.Table) (layer viewLayer, reason string) {
+	options.Access = catalog.Access{}
 	node, err := parser.ParseStatement(view.Query)
 	var bound *plan.Statement
 	if err == nil {
@@ -160,8 +161,10 @@ func (m *mutationBinder) findDefaultSource(position int) *catalog.Column {
 // set, it receives the condition of each view that has one.
 func (m *mutationBinder) exposeRow(row *relation, useCondition func(viewLayer, *plan.Expr)) *relation {
 	exposed := row
+	defer m.useViewOwner(0)()
 	m.storedTextDepth++
 	for _, layer := range slices.Backward(m.views) {
+		m.viewOwnerOID = getViewOwner(layer.view)
 		input := *exposed
 		input.name = cmp.Or(layer.query.FromClause[0].GetRangeVar().GetAlias().GetAliasname(), layer.base.Name)
 		s := m.scope.withRelations([]*relation{&input}, nil).forClause("views", allowNone)
@@ -175,7 +178,7 @@ func (m *mutationBinder) exposeRow(row *relation, useCondition func(viewLayer, *
 		}
 	}
 	m.storedTextDepth--
-	return exposed
+	return m.trackColumns(exposed, m.targetUse)
 }
 
 // getUnderlying returns the row of the written relation that r exposes, which is r itself unless that is a view.

@@ -57,6 +57,8 @@ type relation struct {
 	table *catalog.Table
 	// source, if set, computes the whole-row and tableoid columns, which an outer join can then set to NULL.
 	source *plan.Source
+	// use, if set, receives the privileges that references to the relation need.
+	use *relationUse
 	// underlying is set for a view that a statement writes through.
 	underlying *relation
 	// isScalar is set for a function that returns a base type, whose whole row is its only column.
@@ -137,9 +139,11 @@ func (b *Binder) findColumn(r *relation, name string) *plan.Expr {
 		}
 	}
 	if name == "tableoid" && r.table != nil && r.table.Kind != catalog.KindView {
+		r.use.requirePrivilege(catalog.PrivilegeSelect, 0)
 		return b.getComputedColumn(r, name, plan.NewConstant(types.NewInt(int64(r.table.OID)), types.Oid))
 	}
 	if name == "ctid" && r.source != nil && r.source.Kind == plan.SourceTable && r.table.Primary != nil {
+		r.use.requirePrivilege(catalog.PrivilegeSelect, 0)
 		return b.getComputedColumn(r, name, b.makeRowAddress(r.source))
 	}
 	return nil
@@ -181,6 +185,7 @@ func (b *Binder) getWholeRow(r *relation) *plan.Expr {
 	row := &plan.Expr{Kind: plan.ExprRow}
 	fields := make([]types.Field, len(r.columns))
 	for i, column := range r.columns {
+		b.recordColumnRead(column.expr)
 		row.Args = append(row.Args, column.expr)
 		fields[i] = types.Field{Name: column.name, Type: column.expr.Type}
 	}
@@ -231,6 +236,7 @@ func (b *Binder) useColumn(s, owner *scope, column *plan.Expr) *plan.Expr {
 	if column.Kind == plan.ExprColumn {
 		b.UsedColumns.Add(column.Column)
 	}
+	b.recordColumnRead(column)
 	located := *column
 	located.Location = b.location
 	return &located

@@ -352,6 +352,7 @@ func (b *Binder) checkLockable(query *plan.Query, name string) {
 // lockSource applies lock to the stored tables of source, including those inside subqueries and views.
 func (b *Binder) lockSource(source *plan.Source, lock plan.RowLock, name string) {
 	source.VisitLeaves(func(leaf *plan.Source) {
+		b.authorizeLock(leaf)
 		if leaf.Table != nil && !slices.Contains(b.LockedTables, leaf.Table) {
 			b.LockedTables = append(b.LockedTables, leaf.Table)
 		}

@@ -47,7 +47,7 @@ func (b *Binder) BindTopLevel(node *pg.Node) *plan.Statement {
 		}
 		b.ModifiesData, b.LocksRows = b.ModifiesData && explain.Analyze, b.LocksRows && explain.Analyze
 	}
-	statement.Query, statement.Binding = query, b.Binding
+	statement.Query, statement.Binding, statement.AccessError = query, b.Binding, b.findAccessError()
 	return statement
 }
 

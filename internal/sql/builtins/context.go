@@ -106,7 +106,8 @@ type AdvisoryLock struct {
 
 // Sequences implements the sequence functions. A sequence is identified by its regclass value.
 type Sequences interface {
-	NextValue(sequence types.OID) (int64, error)
+	// NextValue needs no privilege if isIdentity is set.
+	NextValue(sequence types.OID, isIdentity bool) (int64, error)
 	GetCurrentValue(sequence types.OID) (int64, error)
 	GetLastValue() (int64, error)
 	SetValue(sequence types.OID, value int64, isCalled bool) error

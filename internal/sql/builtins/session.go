@@ -39,8 +39,10 @@ func registerSession(r *registry) {
 			runtime.Version()), nil
 	}))
 	r.add("current_database() name stable", adaptNullary(func(ctx *Context) (string, error) { return ctx.Session.GetDatabaseName(), nil }))
-	r.add("current_user session_user getpgusername() name stable", adaptNullary(func(ctx *Context) (string, error) {
-		return ctx.Session.GetUserName(), nil
+	r.add("current_user() name stable", adaptNullary(func(ctx *Context) (string, error) { return ctx.Session.GetUserName(), nil }))
+	r.add("session_user getpgusername() name stable", adaptNullary(func(ctx *Context) (string, error) {
+		name, _ := ctx.Session.GetSetting(settings.SessionAuthorization)
+		return name, nil
 	}))
 	r.add("pg_backend_pid() int4 stable", adaptNullary(func(ctx *Context) (int, error) { return int(ctx.Session.GetBackendPID()), nil }))
 	r.add("inet_client_addr() inet stable", describeClientAddress(MakeClientAddress))
@@ -101,9 +103,18 @@ func setSetting(ctx *Context, args []datum) (datum, error) {
 	return types.NewText(value), err
 }
 
+// MakeIdentityCall returns a call of nextval as an identity column makes it.
+func MakeIdentityCall(nextval *Call) *Call {
+	call := *nextval
+	call.Implementation = adaptUnary(func(ctx *Context, sequence int64) (int64, error) {
+		return ctx.Sequences.NextValue(types.OID(sequence), true)
+	})
+	return &call
+}
+
 func registerSequences(r *registry) {
 	r.add("nextval(regclass) int8 volatile", adaptUnary(func(ctx *Context, sequence int64) (int64, error) {
-		return ctx.Sequences.NextValue(types.OID(sequence))
+		return ctx.Sequences.NextValue(types.OID(sequence), false)
 	}))
 	r.add("currval(regclass) int8 volatile", adaptUnary(func(ctx *Context, sequence int64) (int64, error) {
 		return ctx.Sequences.GetCurrentValue(types.OID(sequence))

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"strings"
 )
@@ -36,6 +37,17 @@ var PrivilegeNames = []string{
 	"SET", "ALTER SYSTEM", "MAINTAIN",
 }
 
+// IterateNames yields each privilege of p with its keyword.
+func (p Privileges) IterateNames() iter.Seq2[Privileges, string] {
+	return func(yield func(Privileges, string) bool) {
+		for bit, name := range PrivilegeNames {
+			if p&(1<<bit) != 0 && !yield(1<<bit, name) {
+				return
+			}
+		}
+	}
+}
+
 // ACLKind is the object type code of the function acldefault. It is stored.
 type ACLKind byte
 
@@ -67,12 +79,14 @@ func parsePrivilegeLetters(letters string) (privileges Privileges) {
 // GetPrivileges returns the meaning of ALL PRIVILEGES, or zero if k is no kind.
 func (k ACLKind) GetPrivileges() Privileges { return parsePrivilegeLetters(aclKinds[k].all) }
 
+func (k ACLKind) getPublicPrivileges() Privileges { return parsePrivilegeLetters(aclKinds[k].public) }
+
 // MakeInitialACL returns the privileges of an object for which none are stored.
 func (k ACLKind) MakeInitialACL(owner OID) ACL {
 	if k == ACLColumn {
 		return nil
 	}
-	return ACL{}.Grant(ACLItem{Grantee: PublicRoleOID, Grantor: owner, Privileges: parsePrivilegeLetters(aclKinds[k].public)}).
+	return ACL{}.Grant(ACLItem{Grantee: PublicRoleOID, Grantor: owner, Privileges: k.getPublicPrivileges()}).
 		Grant(ACLItem{Grantee: owner, Grantor: owner, Privileges: k.GetPrivileges()})
 }
 
@@ -94,6 +108,22 @@ func (i ACLItem) FormatPrivileges() string {
 		}
 	}
 	return string(text)
+}
+
+// ParsePrivileges is the inverse of FormatPrivileges. It reports whether text is valid.
+func (i *ACLItem) ParsePrivileges(text string) bool {
+	var last Privileges
+	for _, letter := range text {
+		if letter == '*' {
+			i.GrantOptions |= last
+		} else if !strings.ContainsRune(privilegeLetters, letter) {
+			return false
+		} else {
+			last = parsePrivilegeLetters(string(letter))
+			i.Privileges |= last
+		}
+	}
+	return true
 }
 
 func compareRoles(a, b ACLItem) int {
@@ -126,3 +156,25 @@ func (a ACL) updateItem(roles ACLItem, update func(*ACLItem)) ACL {
 }
 
 func (a ACL) sortByRoles() ACL { return slices.SortedFunc(slices.Values(a), compareRoles) }
+
+// SumItems returns the privileges and grant options of grantees, from any grantor.
+func (a ACL) SumItems(grantees ...OID) (sum ACLItem) {
+	for _, item := range a {
+		if slices.Contains(grantees, item.Grantee) {
+			sum.Privileges, sum.GrantOptions = sum.Privileges|item.Privileges, sum.GrantOptions|item.GrantOptions
+		}
+	}
+	return sum
+}
+
+func (a ACL) replaceRole(oldOID, newOID OID) (replaced ACL) {
+	for _, item := range a {
+		for _, oid := range []*OID{&item.Grantee, &item.Grantor} {
+			if *oid == oldOID {
+				*oid = newOID
+			}
+		}
+		replaced = replaced.Grant(item)
+	}
+	return replaced
+}

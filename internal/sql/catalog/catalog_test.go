@@ -14,7 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-var publicPath = SearchPath{PublicSchemaName}
+var publicPath = MakeSearchPath(PublicSchemaName)
 
 // buildCatalog returns a catalog with the enum "mood" and the tables "users" and "logs".
 func buildCatalog(t testing.TB) *Catalog {
@@ -89,7 +89,7 @@ func TestTemporaryObjectsAreNotStored(t *testing.T) {
 
 	stored := buildCatalog(t)
 	combined := stored.WithTemporaryObjects(editor.GetCatalog())
-	require.Len(t, combined.FindFunctions(nil, TemporarySchemaName, "f"), 1)
+	require.Len(t, combined.FindFunctions(SearchPath{}, TemporarySchemaName, "f"), 1)
 	require.NotEqual(t, stored.GetHash(), combined.GetHash())
 }
 

@@ -65,6 +65,7 @@ const (
 	functionNamespace
 	extensionNamespace
 	statisticsNamespace
+	roleNamespace
 )
 
 // nameEntry maps a name to the object that holds its definition: for an index, that is its table.
@@ -92,6 +93,8 @@ func (nameEntry) AppendItemsOf(names []nameEntry, e *entry) []nameEntry {
 	switch object := e.object.(type) {
 	case *Database:
 		return names
+	case *Role:
+		name.namespace = roleNamespace
 	case *Schema:
 		name.namespace = schemaNamespace
 	case *Enum:
@@ -134,6 +137,7 @@ type relationship byte
 const (
 	holdsPart       relationship = iota // The OID is that of a default, index, constraint, trigger or policy of the table.
 	hasForeignKeyTo                     // The table has a foreign key to the table with the OID.
+	hasMember                           // The role has been granted to the role with the OID.
 )
 
 // mention maps an OID to an object whose record has it.
@@ -153,6 +157,10 @@ func (mention) AppendItemsOf(mentions []mention, e *entry) []mention {
 		}
 		for _, foreignKey := range table.ForeignKeys {
 			mentions = append(mentions, mention{hasForeignKeyTo, foreignKey.ReferencedTableOID, e.oid})
+		}
+	} else if role, isRole := e.object.(*Role); isRole {
+		for _, membership := range role.Members {
+			mentions = append(mentions, mention{hasMember, membership.MemberOID, e.oid})
 		}
 	}
 	return mentions

@@ -20,6 +20,7 @@ const (
 	recordFunction
 	recordExtension
 	recordDatabase
+	recordRole
 )
 
 func getRecordKind(object Object) byte {
@@ -36,6 +37,8 @@ func getRecordKind(object Object) byte {
 		return recordFunction
 	case *Database:
 		return recordDatabase
+	case *Role:
+		return recordRole
 	default:
 		return recordExtension
 	}
@@ -58,6 +61,8 @@ func newObject(kind byte) Object {
 		return &Extension{}
 	case recordDatabase:
 		return &Database{}
+	case recordRole:
+		return &Role{}
 	default:
 		return nil
 	}
@@ -234,7 +239,11 @@ func (t *Trigger) code(c *coder) {
 func (p *Policy) code(c *coder) {
 	c.codeOID(&p.OID)
 	c.codeString(&p.Name, &p.Command, &p.Using, &p.WithCheck, &p.Comment)
-	c.codeFlags(&p.Restrictive, &p.IsOwnerOnly)
+	isOwnerOnly := p.isOwnerOnly()
+	c.codeFlags(&p.Restrictive, &isOwnerOnly)
+	if isOwnerOnly {
+		assign(c, &p.RoleOIDs, []OID{UserRoleOID})
+	}
 	c.codeDependencies(&p.Dependencies)
 }
 

@@ -15,11 +15,11 @@ import (
 //   - A relation, type, column or enum label has its current qualified name, which is unique. A rename rewrites the text.
 
 // StoredSearchPath is the search path of stored text. It lists pg_temp so that no temporary object hides a built-in one.
-var StoredSearchPath = SearchPath{SystemSchemaName, TemporarySchemaName}
+var StoredSearchPath = MakeSearchPath(SystemSchemaName, TemporarySchemaName)
 
 // IsStoredSearchPath reports whether path is StoredSearchPath itself, and not a session's path with the same schemas.
 func IsStoredSearchPath(path SearchPath) bool {
-	return len(path) > 0 && &path[0] == &StoredSearchPath[0]
+	return len(path.Schemas) > 0 && &path.Schemas[0] == &StoredSearchPath.Schemas[0]
 }
 
 // identityPrefix starts an identity qualifier. No schema name can start with "pg_".

@@ -66,7 +66,7 @@ func (n Names) FormatBaseType(t *types.Type) string {
 // IsFunctionVisible reports whether the function's unqualified name and input types denote it.
 func (n Names) IsFunctionVisible(function *Function) bool {
 	if function.OID < FirstUserOID {
-		return function.SchemaOID == SystemSchemaOID || slices.Contains(n.SearchPath, n.Catalog.GetSchemaName(function))
+		return function.SchemaOID == SystemSchemaOID || slices.Contains(n.SearchPath.Schemas, n.Catalog.GetSchemaName(function))
 	}
 	found := n.Catalog.FindOverload(n.SearchPath, "", function.Name, function.GetInputTypes())
 	return found != nil && found.OID == function.OID
@@ -79,7 +79,7 @@ func (n Names) FormatFunction(function *Function) string {
 
 // FormatExtensionMember returns the name of a function or operator class that an extension provides.
 func (n Names) FormatExtensionMember(extension *Extension, name string) string {
-	return n.Qualify(extension.SchemaOID, name, slices.Contains(n.SearchPath, n.Catalog.GetSchemaName(extension)))
+	return n.Qualify(extension.SchemaOID, name, slices.Contains(n.SearchPath.Schemas, n.Catalog.GetSchemaName(extension)))
 }
 
 // FormatSignature returns a function's name with its input types, as regprocedure prints it.

@@ -41,6 +41,8 @@ type Header struct {
 	Comment   string
 	// ACLs is shared between copies of the header, so a change replaces the slice.
 	ACLs []StoredACL
+	// ownerOID is 0 for the default that GetOwner returns.
+	ownerOID OID
 	// unknownFields holds the tagged fields of later releases.
 	unknownFields []taggedField
 }
@@ -48,7 +50,7 @@ type Header struct {
 // GetHeader implements Object.
 func (h *Header) GetHeader() *Header { return h }
 
-// Object is the unit of storage: a *Schema, *Table, *Sequence, *Enum, *Function, *Extension or *Database.
+// Object is the unit of storage: a *Schema, *Table, *Sequence, *Enum, *Function, *Extension, *Role or *Database.
 // An object that belongs to a Catalog must not be modified; see Clone.
 type Object interface {
 	GetHeader() *Header

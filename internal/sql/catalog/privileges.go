@@ -1,9 +1,8 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
-
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // PublicRoleOID is the grantee that stands for every role.
@@ -27,23 +26,46 @@ type StoredACL struct {
 var initialPublicSchemaACL = ACLSchema.MakeInitialACL(DatabaseOwnerRoleOID).
 	Grant(ACLItem{Grantee: PublicRoleOID, Grantor: DatabaseOwnerRoleOID, Privileges: PrivilegeUsage})
 
-// GetACLKind returns the kind of an object's own list, or zero for an extension.
+// GetACLKind returns the kind of an object's own list, or zero for an extension or a role.
 func GetACLKind(object Object) ACLKind {
 	if table, isTable := object.(*Table); isTable && table.IsType() {
 		return ACLType
 	}
 	return [...]ACLKind{
 		recordSchema: ACLSchema, recordTable: ACLTable, recordSequence: ACLSequence, recordEnum: ACLType, recordFunction: ACLFunction,
-		recordDatabase: ACLDatabase,
+		recordDatabase: ACLDatabase, recordRole: 0,
 	}[getRecordKind(object)]
 }
 
-// GetOwner returns the owner of an object that is not built in.
+func (h *Header) isBuiltIn() bool {
+	return h.OID < FirstUserOID && h.OID != PublicSchemaOID && h.OID != DatabaseOID
+}
+
+// GetOwner returns the role that owns the object.
 func (h *Header) GetOwner() OID {
-	if h.OID == PublicSchemaOID {
+	switch {
+	case h.ownerOID != 0:
+		return h.ownerOID
+	case h.OID == PublicSchemaOID:
 		return DatabaseOwnerRoleOID
+	case h.isBuiltIn():
+		return SystemRoleOID
 	}
 	return UserRoleOID
+}
+
+// SetOwner gives the object to ownerOID, with the privileges that its previous owner holds and has granted.
+func (h *Header) SetOwner(ownerOID OID) {
+	previous := h.GetOwner()
+	h.ownerOID = 0
+	if h.GetOwner() != ownerOID {
+		h.ownerOID = ownerOID
+	}
+	for _, stored := range h.ACLs {
+		if stored.CreatorOID == 0 {
+			h.SetACL(stored.ACLScope, stored.Items.replaceRole(previous, ownerOID))
+		}
+	}
 }
 
 // FindACL reports false where PostgreSQL's catalogs have NULL, or no row.
@@ -72,7 +94,11 @@ func (h *Header) MakeInitialACL(scope ACLScope) ACL {
 	if scope.CreatorOID != 0 && h.OID != DatabaseOID {
 		return nil
 	}
-	return scope.Kind.MakeInitialACL(h.GetOwner())
+	items := scope.Kind.MakeInitialACL(cmp.Or(scope.CreatorOID, h.GetOwner()))
+	if h.isBuiltIn() {
+		return items.Grant(ACLItem{Grantor: SystemRoleOID, Privileges: scope.Kind.GetPrivileges() & (PrivilegeSelect | PrivilegeUsage)})
+	}
+	return items
 }
 
 // SetACL replaces a list. As in PostgreSQL, an object's own list stays stored when it returns to its initial value.
@@ -90,25 +116,20 @@ func (h *Header) SetACL(scope ACLScope, items ACL) {
 	}
 }
 
-// ApplyDefaultPrivileges sets the list of an object that the user is creating.
-func (c *Catalog) ApplyDefaultPrivileges(object Object) {
+// InitializePrivileges sets the owner and the list of a new object.
+func (c *Catalog) InitializePrivileges(object Object, ownerOID OID) {
 	header, kind := object.GetHeader(), GetACLKind(object)
-	defaults := ACLScope{Kind: kind, CreatorOID: UserRoleOID}
+	header.SetOwner(ownerOID)
+	defaults := ACLScope{Kind: kind, CreatorOID: ownerOID}
 	items := c.GetDatabase().GetACL(defaults)
 	if schema := c.GetSchema(header.SchemaOID); schema != nil {
 		for _, item := range schema.GetACL(defaults) {
 			items = items.Grant(item)
 		}
 	}
-	if items = items.sortByRoles(); !slices.Equal(items, kind.MakeInitialACL(UserRoleOID)) {
+	if items = items.sortByRoles(); !slices.Equal(items, kind.MakeInitialACL(ownerOID)) {
 		header.SetACL(ACLScope{Kind: kind}, items)
 	}
-}
-
-// HasPrivilege reports whether the user, who is a member of every grantee, holds one of privileges.
-func (s *Schema) HasPrivilege(privileges Privileges) bool {
-	items, isFound := s.FindACL(ACLScope{Kind: ACLSchema})
-	return !isFound || slices.ContainsFunc(items, func(item ACLItem) bool { return item.Privileges&privileges != 0 })
 }
 
 // applyChangedGrants reads the grants of storage format 3: for each of three roles, two bits that invert USAGE and CREATE.
@@ -119,25 +140,4 @@ func (s *Schema) applyChangedGrants(changedGrants Privileges) {
 			item.Privileges ^= (changedGrants >> (2 * index) & 3) * PrivilegeUsage
 		}))
 	}
-}
-
-// CheckPrivilege is HasPrivilege with error 42501.
-func (s *Schema) CheckPrivilege(privileges Privileges) error {
-	if !s.HasPrivilege(privileges) {
-		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for schema %s", s.Name)
-	}
-	return nil
-}
-
-// canSearch reports whether names are looked up in schema. Those of stored text were looked up when it was stored.
-func canSearch(path SearchPath, schema *Schema) bool {
-	return schema.HasPrivilege(PrivilegeUsage) || IsStoredSearchPath(path)
-}
-
-// CheckUsage fails if a name that is qualified with schemaName, which may be empty, is not looked up for lack of USAGE.
-func (c *Catalog) CheckUsage(path SearchPath, schemaName string) error {
-	if schema := c.FindSchema(schemaName); schema != nil && !canSearch(path, schema) {
-		return schema.CheckPrivilege(PrivilegeUsage)
-	}
-	return nil
 }

@@ -144,10 +144,12 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 		return entry{}, decoder.finish(oid)
 	}
 	object.GetHeader().OID = oid
+	var fields []taggedField
 	if record[0] == taggedFormatVersion {
-		object.GetHeader().decodeTaggedFields(&decoder)
+		codeSlice(&decoder, &fields, (*taggedField).code)
 	}
 	object.code(&decoder)
+	decoder.decodeTaggedFields(object, fields)
 	if table, ok := object.(*Table); ok {
 		table.record = record
 	}
@@ -160,7 +162,7 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 // deriveFields sets the fields of a decoded object that are not stored.
 func (c *Catalog) deriveFields(object Object) error {
 	header := object.GetHeader()
-	if kind := getRecordKind(object); kind == recordSchema || kind == recordDatabase {
+	if kind := getRecordKind(object); kind == recordSchema || kind == recordDatabase || kind == recordRole {
 		return nil
 	}
 	schema := c.GetSchema(header.SchemaOID)
@@ -212,7 +214,7 @@ func (t *Table) deriveKeyTypes() error {
 }
 
 func encodeObject(object Object) string {
-	return encodeRecord(getRecordKind(object), object.code, object.GetHeader().encodeTaggedFields()...)
+	return encodeRecord(getRecordKind(object), object.code, encodeTaggedFields(object)...)
 }
 
 func encodeRecord(kind byte, code func(*coder), taggedFields ...taggedField) string {

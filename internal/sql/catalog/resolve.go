@@ -17,8 +17,20 @@ const (
 )
 
 // SearchPath lists schema names, with "$user" already replaced or removed. Names that do not exist are skipped,
-// and pg_catalog is searched first unless it is listed.
-type SearchPath = []string
+// and pg_catalog is searched first unless it is listed. It is immutable.
+type SearchPath struct {
+	Schemas []string
+	// RoleOID, unless it is 0, needs USAGE on a schema to look up a name in it.
+	RoleOID OID
+}
+
+// MakeSearchPath returns a path that needs no privilege.
+func MakeSearchPath(schemas ...string) SearchPath { return SearchPath{Schemas: schemas} }
+
+// Equal reports whether both paths find the same objects in any catalog.
+func (p SearchPath) Equal(other SearchPath) bool {
+	return p.RoleOID == other.RoleOID && slices.Equal(p.Schemas, other.Schemas)
+}
 
 // FindSchema returns the named schema, or nil.
 func (c *Catalog) FindSchema(name string) *Schema {
@@ -42,14 +54,14 @@ func (c *Catalog) ResolveSchema(name string) (*Schema, error) {
 // qualifier, or empty.
 func (c *Catalog) GetSearchedSchemas(path SearchPath, schemaName string) []*Schema {
 	var schemas []*Schema
-	names := path
+	names := path.Schemas
 	if schemaName != "" {
 		names = []string{schemaName}
-	} else if !slices.Contains(path, SystemSchemaName) {
+	} else if !slices.Contains(path.Schemas, SystemSchemaName) {
 		schemas = append(schemas, systemSchemas[0])
 	}
 	for _, name := range names {
-		if schema := c.FindSchema(name); schema != nil && canSearch(path, schema) && !slices.Contains(schemas, schema) {
+		if schema := c.FindSchema(name); schema != nil && c.CanSearch(path, schema) && !slices.Contains(schemas, schema) {
 			schemas = append(schemas, schema)
 		}
 	}

@@ -61,10 +61,12 @@ type Table struct {
 	ReplicaIdentity byte          // As in pg_class.relreplident, or 0 for the default; reported only.
 	NotNullName     string        // The declared name of a domain's NOT NULL constraint, or empty.
 	RowSecurity     bool
-	OnCommit        CommitAction
-	RowTypeComment  string
-	Unlogged        bool     // Reported only: every table is durable.
-	Options         []string // Storage parameters as name=value; reported only.
+	// ForcesRowSecurity applies the policies to the table's owner too.
+	ForcesRowSecurity bool
+	OnCommit          CommitAction
+	RowTypeComment    string
+	Unlogged          bool     // Reported only: every table is durable.
+	Options           []string // Storage parameters as name=value; reported only.
 
 	Query        string       // The defining SELECT of a view or materialized view.
 	Dependencies []Dependency // The objects that Query references.
@@ -286,13 +288,13 @@ type Trigger struct {
 	Comment                                     string
 }
 
-// Policy is a row-level security policy. It is never enforced, because the only role owns every table.
+// Policy is a row-level security policy.
 type Policy struct {
 	OID          OID
 	Name         string
 	Command      string // all, select, insert, update or delete.
 	Restrictive  bool
-	IsOwnerOnly  bool // The policy applies to the database owner rather than to PUBLIC.
+	RoleOIDs     []OID // Empty for PUBLIC.
 	Using        string
 	WithCheck    string
 	Dependencies []Dependency
@@ -312,9 +314,15 @@ func (t *Table) GetOption(name string) string {
 	return ""
 }
 
-// IsSecurityBarrier reports whether a view has the option security_barrier. An invalid value, which formats 1 to 3 can hold, counts as true.
-func (t *Table) IsSecurityBarrier() bool {
-	text := t.GetOption("security_barrier")
+// IsSecurityBarrier reports whether a view has the option security_barrier.
+func (t *Table) IsSecurityBarrier() bool { return t.isOptionOn("security_barrier") }
+
+// IsSecurityInvoker reports whether a view has the option security_invoker.
+func (t *Table) IsSecurityInvoker() bool { return t.isOptionOn("security_invoker") }
+
+// isOptionOn counts an invalid value, which formats 1 to 3 can hold, as true.
+func (t *Table) isOptionOn(name string) bool {
+	text := t.GetOption(name)
 	if text == "" {
 		return false
 	}

@@ -1,12 +1,20 @@
 package catalog
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // taggedFormatVersion starts a record whose positional fields follow a list of tagged ones, in ascending order of their tags. A
 // release keeps the tags that it does not know, so every further field of an object belongs there.
 const taggedFormatVersion = 2
 
-const aclsTag = 1
+const (
+	aclsTag = iota + 1
+	ownerTag
+	rowSecurityTag
+	lastKnownTag = rowSecurityTag
+)
 
 type taggedField struct {
 	tag   uint32
@@ -18,25 +26,52 @@ func (f *taggedField) code(c *coder) {
 	c.codeString(&f.value)
 }
 
-func (h *Header) encodeTaggedFields() (fields []taggedField) {
-	if len(h.ACLs) > 0 {
-		var encoder coder
-		codeSlice(&encoder, &h.ACLs, (*StoredACL).code)
-		fields = append(fields, taggedField{aclsTag, string(encoder.output)})
+// findFieldCoder returns the function that codes one tagged field of object, or nil for an unknown tag. isSet is false if the
+// field has the value that its absence stands for.
+func findFieldCoder(object Object, tag uint32) (code func(*coder), isSet bool) {
+	header := object.GetHeader()
+	switch table, isTable := object.(*Table); {
+	case tag == aclsTag:
+		return func(c *coder) { codeSlice(c, &header.ACLs, (*StoredACL).code) }, len(header.ACLs) > 0
+	case tag == ownerTag:
+		return func(c *coder) { c.codeOID(&header.ownerOID) }, header.ownerOID != 0
+	case tag == rowSecurityTag && isTable:
+		return table.codeRowSecurity, table.ForcesRowSecurity ||
+			slices.ContainsFunc(table.Policies, func(policy *Policy) bool { return len(policy.RoleOIDs) > 0 && !policy.isOwnerOnly() })
 	}
-	return append(fields, h.unknownFields...)
+	return nil, false
 }
 
-func (h *Header) decodeTaggedFields(c *coder) {
-	var fields []taggedField
-	codeSlice(c, &fields, (*taggedField).code)
+func (t *Table) codeRowSecurity(c *coder) {
+	c.codeFlags(&t.ForcesRowSecurity)
+	for _, policy := range t.Policies {
+		codeSlice(c, &policy.RoleOIDs, func(oid *OID, c *coder) { c.codeOID(oid) })
+	}
+}
+
+func (p *Policy) isOwnerOnly() bool { return slices.Equal(p.RoleOIDs, []OID{UserRoleOID}) }
+
+func encodeTaggedFields(object Object) (fields []taggedField) {
+	for tag := uint32(aclsTag); tag <= lastKnownTag; tag++ {
+		if code, isSet := findFieldCoder(object, tag); isSet {
+			var encoder coder
+			code(&encoder)
+			fields = append(fields, taggedField{tag, string(encoder.output)})
+		}
+	}
+	return append(fields, object.GetHeader().unknownFields...)
+}
+
+// decodeTaggedFields follows the decoding of the positional fields of object.
+func (c *coder) decodeTaggedFields(object Object, fields []taggedField) {
 	for _, field := range fields {
-		if field.tag != aclsTag {
-			h.unknownFields = append(h.unknownFields, field)
+		code, _ := findFieldCoder(object, field.tag)
+		if code == nil {
+			object.GetHeader().unknownFields = append(object.GetHeader().unknownFields, field)
 			continue
 		}
 		decoder := coder{isDecoding: true, input: field.value}
-		codeSlice(&decoder, &h.ACLs, (*StoredACL).code)
+		code(&decoder)
 		c.decodedSize, c.err = c.decodedSize+decoder.decodedSize, cmp.Or(c.err, decoder.err)
 	}
 }

@@ -14,7 +14,7 @@ func TestUnknownFieldsSurviveAChange(t *testing.T) {
 	schema, err = Clone(Empty, schema)
 	require.NoError(t, err)
 	require.Equal(t, expected, schema.unknownFields)
-	require.False(t, schema.HasPrivilege(PrivilegeUsage))
+	require.False(t, Empty.HasPrivilege(UserRoleOID, schema, PrivilegeUsage))
 }
 
 func TestSchemaGrantsOfStorageFormat3AreRead(t *testing.T) {

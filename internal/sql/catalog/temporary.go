@@ -108,7 +108,7 @@ func (c *Catalog) WithTemporaryObjects(source *Catalog) *Catalog {
 // GetRelationSchemas is GetSearchedSchemas for a relation or a type, which pg_temp hides unless path lists it.
 func (c *Catalog) GetRelationSchemas(path SearchPath, schemaName string) []*Schema {
 	schemas := c.GetSearchedSchemas(path, schemaName)
-	if schemaName == "" && c.HasTemporaryObjects() && !slices.Contains(path, TemporarySchemaName) {
+	if schemaName == "" && c.HasTemporaryObjects() && !slices.Contains(path.Schemas, TemporarySchemaName) {
 		return slices.Insert(schemas, 0, c.GetSchema(TemporarySchemaOID))
 	}
 	return schemas

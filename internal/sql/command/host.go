@@ -22,7 +22,10 @@ type host Executor
 
 func (h *host) GetDatabaseName() string { return h.database.Name }
 
-func (h *host) GetUserName() string { return h.database.Name }
+func (h *host) GetUserName() string {
+	(*Executor)(h).recordSettingRead(settings.Role)
+	return h.environment.GetRoleNames().GetName(h.environment.Access.RoleOID)
+}
 
 func (h *host) GetBackendPID() int32 { return h.connection.GetBackendPID() }
 

@@ -15,7 +15,7 @@ func (e *Executor) lockTables(node *pg.LockStmt) error {
 	for _, relation := range node.Relations {
 		table, err := e.resolveTable(relation.GetRangeVar())
 		if err == nil {
-			err = e.lockRelation(table, node, isVisited)
+			err = e.lockRelation(table, e.environment.Access.RoleOID, node, isVisited)
 		}
 		if err != nil {
 			return err
@@ -24,18 +24,37 @@ func (e *Executor) lockTables(node *pg.LockStmt) error {
 	return nil
 }
 
-// lockRelation locks a table, or the tables behind a view.
-func (e *Executor) lockRelation(table *catalog.Table, node *pg.LockStmt, isVisited map[catalog.OID]bool) error {
+// listLockPrivileges returns the privileges of which any one allows mode.
+func listLockPrivileges(mode kv.SpanLockMode) catalog.Privileges {
+	privileges := catalog.PrivilegeMaintain | catalog.PrivilegeUpdate | catalog.PrivilegeDelete | catalog.PrivilegeTruncate
+	if mode <= kv.RowExclusive {
+		privileges |= catalog.PrivilegeInsert
+	}
+	if mode == kv.AccessShare {
+		privileges |= catalog.PrivilegeSelect
+	}
+	return privileges
+}
+
+// lockRelation locks a table, or the tables behind a view, with the privileges of roleOID.
+func (e *Executor) lockRelation(table *catalog.Table, roleOID catalog.OID, node *pg.LockStmt, isVisited map[catalog.OID]bool) error {
+	mode := kv.SpanLockMode(node.Mode)
+	if err := e.environment.Catalog.CheckPrivilege(roleOID, table, listLockPrivileges(mode)); err != nil {
+		return err
+	}
+	roleOID = table.GetOwner()
+	if table.IsSecurityInvoker() {
+		roleOID = e.environment.Access.RoleOID
+	}
 	isVisited[table.OID] = true
 	e.environment.CatalogObserver.ReadTables([]*catalog.Table{table})
 	for _, dependency := range table.Dependencies {
 		if referenced := e.environment.Catalog.GetTable(dependency.OID); referenced != nil && !isVisited[referenced.OID] {
-			if err := e.lockRelation(referenced, node, isVisited); err != nil {
+			if err := e.lockRelation(referenced, roleOID, node, isVisited); err != nil {
 				return err
 			}
 		}
 	}
-	mode := kv.SpanLockMode(node.Mode)
 	// The snapshot of a read-only block, such as pg_dump's, outlives any DDL.
 	if table.Primary == nil || mode == kv.AccessShare && e.Runner.IsSnapshotOnly() {
 		return nil

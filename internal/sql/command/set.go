@@ -1,11 +1,13 @@
 package command
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/portal"
@@ -14,28 +16,28 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-const sessionAuthorization = "session_authorization"
-
 // getSetting returns a run-time parameter as SHOW prints it, or false if none has the name.
 func (e *Executor) getSetting(name string) (string, bool) {
 	switch settings.NormalizeName(name) {
 	case settings.TransactionReadOnly:
 		return settings.FormatBoolean(e.Runner.IsReadOnly()), true
-	case sessionAuthorization:
-		return e.database.Name, true
+	case settings.SessionAuthorization:
+		return e.getSessionUserName(), true
 	}
 	return e.Runner.Session.GetSettings().Get(name)
 }
 
 // assignSetting is SET, or SET LOCAL if isLocal is set.
 func (e *Executor) assignSetting(name, text string, isLocal bool) error {
-	switch key := settings.NormalizeName(name); {
-	case key == settings.TransactionReadOnly:
+	switch settings.NormalizeName(name) {
+	case settings.TransactionReadOnly:
 		return e.assignReadOnly(text)
-	case (key == sessionAuthorization || key == "role") && text == e.database.Name:
-		return nil
-	case key == sessionAuthorization:
-		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set session authorization "%s"`, text)
+	case settings.SessionAuthorization:
+		return e.assignSessionUser(text, isLocal)
+	case settings.Role:
+		if err := e.checkRoleAssignment(text); err != nil {
+			return err
+		}
 	}
 	updated, err := e.Runner.Session.GetSettings().With(name, text)
 	if err != nil {
@@ -70,6 +72,18 @@ func (e *Executor) resetAllSettings() error {
 	return e.Runner.SetSettings(reset, reset)
 }
 
+// resetAllButRole executes RESET ALL.
+func (e *Executor) resetAllButRole() error {
+	session := &e.Runner.Session
+	reset := e.resetSettings.WithCustomNamesOf(session.GetSettings())
+	current, err := reset.With(settings.Role, session.GetSettings().RoleName)
+	lasting, lastingErr := reset.With(settings.Role, session.GetSessionSettings().RoleName)
+	if err := cmp.Or(err, lastingErr); err != nil {
+		return err
+	}
+	return e.Runner.SetSettings(current, lasting)
+}
+
 // setTransactionModes applies the options of BEGIN or SET TRANSACTION. With the prefix "default_" they apply to later
 // transactions.
 func (e *Executor) setTransactionModes(modes []*pg.Node, prefix string) error {
@@ -85,7 +99,7 @@ func (e *Executor) setTransactionModes(modes []*pg.Node, prefix string) error {
 func (e *Executor) executeSet(node *pg.VariableSetStmt) (string, error) {
 	switch node.Kind {
 	case pg.VariableSetKind_VAR_RESET_ALL:
-		return "RESET", e.resetAllSettings()
+		return "RESET", e.resetAllButRole()
 	case pg.VariableSetKind_VAR_RESET:
 		return "RESET", e.resetSetting(node)
 	case pg.VariableSetKind_VAR_SET_DEFAULT:
@@ -110,8 +124,8 @@ func (e *Executor) executeSet(node *pg.VariableSetStmt) (string, error) {
 }
 
 func (e *Executor) resetSetting(node *pg.VariableSetStmt) error {
-	if node.Name == sessionAuthorization {
-		return nil
+	if node.Name == settings.SessionAuthorization {
+		return e.assignSessionUser(e.getSessionUserName(), node.IsLocal)
 	}
 	text, _ := e.resetSettings.Get(node.Name)
 	return e.assignSetting(node.Name, text, node.IsLocal)
@@ -139,7 +153,7 @@ func (e *Executor) formatSetArguments(name string, arguments []*pg.Node) (string
 // formatZoneInterval converts the argument of SET TIME ZONE INTERVAL to a number of hours.
 func (e *Executor) formatZoneInterval(cast *pg.TypeCast) (string, error) {
 	const microsecondsPerHour = 3600e6
-	intervalType, err := e.environment.Catalog.ResolveType(nil, cast.TypeName)
+	intervalType, err := e.environment.Catalog.ResolveType(catalog.SearchPath{}, cast.TypeName)
 	if err != nil {
 		return "", err
 	}

@@ -98,8 +98,7 @@ func (e *Executor) executeUtility(node *pg.Node, arguments exec.Arguments) (stri
 // isPrivileged reports whether PostgreSQL refuses node to a database's owner too, so that scripts expect its error.
 func isPrivileged(node *pg.Node) bool {
 	switch node.Node.(type) {
-	case *pg.Node_CreateRoleStmt, *pg.Node_AlterRoleStmt, *pg.Node_AlterRoleSetStmt, *pg.Node_DropRoleStmt, *pg.Node_GrantRoleStmt,
-		*pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterSystemStmt, *pg.Node_CreateEventTrigStmt:
+	case *pg.Node_CreatedbStmt, *pg.Node_DropdbStmt, *pg.Node_AlterSystemStmt, *pg.Node_CreateEventTrigStmt:
 		return true
 	}
 	return false

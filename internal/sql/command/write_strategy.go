@@ -29,7 +29,7 @@ const (
 
 // chooseWriteStrategy is called once for each execution of a started portal.
 func (e *Executor) chooseWriteStrategy(p *portal.Portal, options portal.Options) writeStrategy {
-	if p.Compiled == nil || !p.Compiled.ModifiesData {
+	if p.Compiled == nil || !p.Compiled.ModifiesData || p.Compiled.HasPolicies {
 		return strategyBuffered
 	}
 	isAutocommit := options.IsLast && options.MaxRowCount == 0 && e.hotRows != nil && e.Runner.Autocommit.IsEligible()

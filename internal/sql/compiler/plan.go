@@ -180,7 +180,7 @@ func compileStatement(options plan.Options, node *pg.Node) (*exec.Statement, err
 // GetPlanOptions returns the options for the session's catalog and search path.
 func (c *Compiler) GetPlanOptions() plan.Options {
 	return plan.Options{
-		Meter:   c.environment.Meter,
+		Meter: c.environment.Meter, Access: c.environment.Access,
 		Catalog: c.environment.Catalog, SearchPath: c.environment.SearchPath, LookupSystemFunctions: pgcatalog.LookupFunctions,
 	}
 }

@@ -50,12 +50,13 @@ func (e *executor) alterRelation(statement *pg.AlterTableStmt) error {
 	if err != nil {
 		return e.skipMissing(statement.MissingOk, err)
 	}
+	var newOwner *pg.RoleSpec
 	var passes [passOther + 1][]*pg.AlterTableCmd
 	for _, node := range statement.Cmds {
 		command := node.GetAlterTableCmd()
 		switch {
 		case command.Subtype == pg.AlterTableType_AT_ChangeOwner:
-			err = e.checkRole(command.Newowner)
+			newOwner = command.Newowner
 		case relation.Sequence != nil && (command.Subtype == pg.AlterTableType_AT_SetLogged || command.Subtype == pg.AlterTableType_AT_SetUnLogged):
 		case relation.Index != nil && command.Subtype == pg.AlterTableType_AT_SetStatistics:
 		case isApplicable(command, relation):
@@ -68,6 +69,13 @@ func (e *executor) alterRelation(statement *pg.AlterTableStmt) error {
 			return err
 		}
 	}
+	if err := e.runPasses(passes, relation); err != nil || newOwner == nil {
+		return err
+	}
+	return e.changeOwner(relation.GetHeader().OID, newOwner)
+}
+
+func (e *executor) runPasses(passes [passOther + 1][]*pg.AlterTableCmd, relation catalog.Relation) error {
 	if relation.Table == nil {
 		return nil
 	}
@@ -171,8 +179,10 @@ func (t *tableEditor) runCommand(command *pg.AlterTableCmd, relation catalog.Rel
 		t.table.RowSecurity = command.Subtype == pg.AlterTableType_AT_EnableRowSecurity
 	case pg.AlterTableType_AT_SetLogged, pg.AlterTableType_AT_SetUnLogged:
 		t.table.Unlogged = command.Subtype == pg.AlterTableType_AT_SetUnLogged
-	case pg.AlterTableType_AT_NoForceRowSecurity, pg.AlterTableType_AT_DropOids:
-		// These set what always holds.
+	case pg.AlterTableType_AT_ForceRowSecurity, pg.AlterTableType_AT_NoForceRowSecurity:
+		t.table.ForcesRowSecurity = command.Subtype == pg.AlterTableType_AT_ForceRowSecurity
+	case pg.AlterTableType_AT_DropOids:
+		// This sets what always holds.
 	default:
 		return sqlstate.Unsupportedf("ALTER TABLE action %s", describeCommand(command))
 	}

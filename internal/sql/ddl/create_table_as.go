@@ -119,6 +119,7 @@ func (e *executor) createTableAs(statement *pg.CreateTableAsStmt) error {
 // a relation of the same name later in the search path. For an existing table, the query's functions see the catalog
 // of options, which has the former rows.
 func (t *tableEditor) loadRows(options plan.Options, query *pg.Node) (rowCount int, err error) {
+	options.Access = t.Access
 	statement, err := exec.Compile(options, query)
 	if err != nil {
 		return 0, err
@@ -142,7 +143,7 @@ func (t *tableEditor) loadRows(options plan.Options, query *pg.Node) (rowCount i
 
 // refreshView replaces a materialized view's rows. Readers are never blocked, so CONCURRENTLY changes nothing.
 func (e *executor) refreshView(statement *pg.RefreshMatViewStmt) error {
-	relation, err := e.resolveRelation(statement.Relation)
+	relation, err := resolveUnowned(e, func() (catalog.Relation, error) { return e.resolveRelation(statement.Relation) })
 	if err != nil {
 		return err
 	}
@@ -150,6 +151,10 @@ func (e *executor) refreshView(statement *pg.RefreshMatViewStmt) error {
 		mismatch.Code = sqlstate.FeatureNotSupported
 		return mismatch
 	}
+	if err := e.checkCanMaintain(relation.Table); err != nil {
+		return err
+	}
+	defer e.SwitchToOwner(relation.Table)()
 	if statement.Concurrent {
 		if err := checkConcurrentRefresh(relation.Table, statement.SkipData); err != nil {
 			return err

@@ -2,7 +2,6 @@ package ddl
 
 import (
 	"cmp"
-	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -20,20 +19,32 @@ func (e *executor) checkOwnDatabase(name string) error {
 }
 
 func (e *executor) alterDatabaseSetting(statement *pg.AlterDatabaseSetStmt) error {
-	if err := e.checkOwnDatabase(statement.Dbname); err != nil {
+	if err := cmp.Or(e.checkOwnDatabase(statement.Dbname), e.checkOwner(e.Catalog.GetDatabase())); err != nil {
 		return err
 	}
-	return e.setSessionDefault(statement.Setstmt, func(database *catalog.Database) *[]string { return &database.DatabaseSettings })
+	return setSessionDefault(e, e.Catalog.GetDatabase(), statement.Setstmt, func(database *catalog.Database) *[]string { return &database.DatabaseSettings })
 }
 
 func (e *executor) alterRoleSetting(statement *pg.AlterRoleSetStmt) error {
 	if statement.Role == nil {
 		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied to alter setting")
 	}
-	if err := cmp.Or(e.checkRole(statement.Role), e.checkOwnDatabase(cmp.Or(statement.Database, e.Session.GetDatabaseName()))); err != nil {
+	role, err := e.resolveRole(statement.Role)
+	if err == nil && (role.OID != e.Access.RoleOID || role.OID < catalog.UserRoleOID) {
+		err = e.checkAdministrator("alter", role)
+	}
+	if err := cmp.Or(err, e.checkOwnDatabase(cmp.Or(statement.Database, e.Session.GetDatabaseName()))); err != nil {
 		return err
 	}
-	return e.setSessionDefault(statement.Setstmt, func(database *catalog.Database) *[]string {
+	if role.OID != catalog.UserRoleOID {
+		return setSessionDefault(e, role, statement.Setstmt, func(role *catalog.Role) *[]string {
+			if statement.Database == "" {
+				return &role.Settings
+			}
+			return &role.InDatabaseSettings
+		})
+	}
+	return setSessionDefault(e, e.Catalog.GetDatabase(), statement.Setstmt, func(database *catalog.Database) *[]string {
 		if statement.Database == "" {
 			return &database.RoleSettings
 		}
@@ -42,9 +53,9 @@ func (e *executor) alterRoleSetting(statement *pg.AlterRoleSetStmt) error {
 }
 
 // setSessionDefault validates the settings, because an invalid one would fail every later login.
-func (e *executor) setSessionDefault(clause *pg.VariableSetStmt, selectSettings func(*catalog.Database) *[]string) error {
-	return edit(e, e.Catalog.GetDatabase(), func(database *catalog.Database) (err error) {
-		assignments := selectSettings(database)
+func setSessionDefault[T catalog.Object](e *executor, object T, clause *pg.VariableSetStmt, selectSettings func(T) *[]string) error {
+	return edit(e, object, func(object T) (err error) {
+		assignments := selectSettings(object)
 		if *assignments, err = e.applySettingClause(*assignments, clause); err == nil {
 			_, err = settings.Defaults.WithAssignments(*assignments)
 		}
@@ -53,7 +64,7 @@ func (e *executor) setSessionDefault(clause *pg.VariableSetStmt, selectSettings 
 }
 
 func (e *executor) setDatabaseComment(statement *pg.CommentStmt) error {
-	if err := e.checkOwnDatabase(statement.Object.GetString_().GetSval()); err != nil {
+	if err := cmp.Or(e.checkOwnDatabase(statement.Object.GetString_().GetSval()), e.checkOwner(e.Catalog.GetDatabase())); err != nil {
 		return err
 	}
 	return edit(e, e.Catalog.GetDatabase(), func(database *catalog.Database) error {
@@ -62,32 +73,7 @@ func (e *executor) setDatabaseComment(statement *pg.CommentStmt) error {
 	})
 }
 
-// dropOwned drops everything but schema public, which belongs to pg_database_owner.
-func (e *executor) dropOwned(statement *pg.DropOwnedStmt) error {
-	for _, role := range statement.Roles {
-		if err := e.checkRole(role.GetRoleSpec()); err != nil {
-			return err
-		}
-	}
-	var targets []catalog.Dependency
-	for object := range catalog.IterateObjects[catalog.Object](e.Catalog) {
-		sequence, isSequence := object.(*catalog.Sequence)
-		if oid := object.GetHeader().OID; oid >= catalog.FirstUserOID && (!isSequence || sequence.OwnerTableOID == 0) {
-			targets = append(targets, catalog.Dependency{OID: oid})
-		} else if err := edit(e, object, removeDefaultPrivileges); err != nil {
-			return err
-		}
-	}
-	return e.dropObjects(targets, statement.Behavior)
-}
-
-func removeDefaultPrivileges(object catalog.Object) error {
-	header := object.GetHeader()
-	header.ACLs = slices.DeleteFunc(slices.Clone(header.ACLs), func(stored catalog.StoredACL) bool { return stored.CreatorOID != 0 })
-	return nil
-}
-
-// denyCreation answers as PostgreSQL answers an owner without CREATEDB or CREATEROLE.
+// denyCreation answers as PostgreSQL answers an owner without CREATEDB.
 func denyCreation(kindName, hint string) handler {
 	return func(*executor) error {
 		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied to create %s", kindName).WithHint("%s", hint)

@@ -58,6 +58,8 @@ type executor struct {
 	lockedIndexes map[catalog.IndexID]bool
 	// alteredTableOID is the target of ALTER TABLE, until writeChanges has excluded its readers.
 	alteredTableOID catalog.OID
+	// skipsOwnerCheck is set by resolveUnowned.
+	skipsOwnerCheck bool
 }
 
 // IsStatement reports whether Execute handles node.
@@ -219,7 +221,7 @@ func dispatchCreation(node *pg.Node) (string, handler) {
 	case *pg.Node_CreatedbStmt:
 		return "CREATE DATABASE", denyCreation("database", "The admin API creates databases.")
 	case *pg.Node_CreateRoleStmt:
-		return "CREATE ROLE", denyCreation("role", "A database has one role, its owner.")
+		return "CREATE ROLE", handle((*executor).createRole, node.CreateRoleStmt)
 	}
 	return "", nil
 }
@@ -232,6 +234,14 @@ func dispatchChange(node *pg.Node) (string, handler) {
 		return "ALTER DATABASE", handle((*executor).alterDatabaseSetting, node.AlterDatabaseSetStmt)
 	case *pg.Node_AlterRoleSetStmt:
 		return "ALTER ROLE", handle((*executor).alterRoleSetting, node.AlterRoleSetStmt)
+	case *pg.Node_AlterRoleStmt:
+		return "ALTER ROLE", handle((*executor).alterRole, node.AlterRoleStmt)
+	case *pg.Node_DropRoleStmt:
+		return "DROP ROLE", handle((*executor).dropRoles, node.DropRoleStmt)
+	case *pg.Node_GrantRoleStmt:
+		return map[bool]string{true: "GRANT ROLE", false: "REVOKE ROLE"}[node.GrantRoleStmt.IsGrant], handle((*executor).grantRoles, node.GrantRoleStmt)
+	case *pg.Node_ReassignOwnedStmt:
+		return "REASSIGN OWNED", handle((*executor).reassignOwned, node.ReassignOwnedStmt)
 	case *pg.Node_AlterExtensionStmt:
 		return "ALTER EXTENSION", handle((*executor).updateExtension, node.AlterExtensionStmt)
 	case *pg.Node_DropOwnedStmt:
@@ -298,7 +308,10 @@ func (e *executor) put(object catalog.Object) error {
 		return err
 	}
 	if oid := object.GetHeader().OID; oid >= catalog.FirstUserOID && e.editor.GetCatalog().GetObject(oid) == nil {
-		e.editor.GetCatalog().ApplyDefaultPrivileges(object)
+		e.initializeOwnership(object)
+	}
+	if err := e.checkTypeUsage(object); err != nil {
+		return err
 	}
 	if err := e.editor.Put(object); err != nil {
 		return err

@@ -72,8 +72,8 @@ func TestUnsupportedClausesAreRejected(t *testing.T) {
 		"CREATE TYPE pair AS (x int, y int); CREATE VIEW w AS SELECT (ROW(1, 2)::pair).y; ALTER TYPE pair ALTER ATTRIBUTE x TYPE date",
 		"CREATE TABLE pair (x int, y int); CREATE VIEW w AS SELECT (ROW(1, 2)::pair).y; ALTER TABLE pair DROP x",
 		"CREATE DOMAIN d AS int; CREATE FUNCTION f(int) RETURNS int RETURN 1; CREATE OR REPLACE FUNCTION f(d) RETURNS int RETURN 2",
-		"ALTER TABLE t FORCE ROW LEVEL SECURITY",
-		"REVOKE ALL ON t FROM CURRENT_USER",
+		"CREATE ROLE limited CONNECTION LIMIT 1",
+		"DO $$ BEGIN EXECUTE format('REVOKE ALL ON DATABASE %I FROM CURRENT_USER', current_database()); END $$",
 	} {
 		assert.EqualValues(t, sqlstate.FeatureNotSupported, connection.TryRun(statement), statement)
 	}

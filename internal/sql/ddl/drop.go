@@ -17,10 +17,11 @@ func (e *executor) drop(statement *pg.DropStmt) error {
 		if err := e.Meter.Step(stepsPerObject); err != nil {
 			return err
 		}
-		target, err := e.resolveDropped(statement, name)
+		target, err := resolveUnowned(e, func() (catalog.Dependency, error) { return e.resolveDropped(statement, name) })
 		if err == nil {
-			targets = append(targets, target)
-		} else if err := e.skipMissing(statement.MissingOk, err); err != nil {
+			targets, err = append(targets, target), e.checkCanDrop(target)
+		}
+		if err := e.skipMissing(statement.MissingOk, err); err != nil {
 			return err
 		}
 	}

@@ -29,6 +29,9 @@ func (e *executor) createExtension(statement *pg.CreateExtensionStmt) error {
 	if err != nil {
 		return err
 	}
+	if err := e.checkDatabasePrivilege(catalog.PrivilegeCreate); err != nil {
+		return err
+	}
 	extension := *available
 	extension.SchemaOID = schema.OID
 	if extension.OID == 0 {
@@ -48,7 +51,7 @@ func (e *executor) resolveExtension(name string) (catalog.OID, error) {
 		return 0, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "must be owner of extension %s", name)
 	}
 	if extension := e.Catalog.FindExtension(name); extension != nil {
-		return extension.OID, nil
+		return extension.OID, e.checkOwner(extension)
 	}
 	return 0, sqlstate.Errorf(sqlstate.UndefinedObject, `extension "%s" does not exist`, name)
 }

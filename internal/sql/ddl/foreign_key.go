@@ -18,7 +18,7 @@ func (t *tableEditor) addForeignKey(constraint *pg.Constraint) error {
 	if err := t.save(); err != nil {
 		return err
 	}
-	referenced, err := t.resolveRelation(constraint.Pktable)
+	referenced, err := resolveUnowned(t.executor, func() (catalog.Relation, error) { return t.resolveRelation(constraint.Pktable) })
 	if err != nil {
 		return err
 	}
@@ -45,6 +45,9 @@ func (t *tableEditor) addForeignKey(constraint *pg.Constraint) error {
 	}
 	if err := checkForeignKeyTypes(foreignKey, t.table, referenced.Table); err != nil {
 		return err
+	}
+	if !t.Catalog.HasColumnPrivilege(t.Access.RoleOID, referenced.Table, catalog.PrivilegeReferences, foreignKey.ReferencedColumns...) {
+		return catalog.NewPermissionError(referenced.Table)
 	}
 	foreignKey.OID = t.allocateOID()
 	t.table.ForeignKeys = append(t.table.ForeignKeys, foreignKey)

@@ -53,7 +53,7 @@ func (e *executor) createFunction(statement *pg.CreateFunctionStmt) error {
 	case !statement.Replace:
 		return sqlstate.Errorf(sqlstate.DuplicateFunction, `function "%s" already exists with same argument types`, name)
 	default:
-		if err := e.checkReplacement(existing, function); err != nil {
+		if err := cmp.Or(e.checkOwner(existing), e.checkReplacement(existing, function)); err != nil {
 			return err
 		}
 		function.Header = existing.Header
@@ -258,7 +258,7 @@ func (e *executor) resolveFunction(objectType pg.ObjectType, signature *pg.Objec
 	case isOtherKind(function):
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "%s is not a %s", e.formatCall(fullName, inputTypes), kindName)
 	default:
-		return function, nil
+		return function, e.checkOwner(function)
 	}
 }
 

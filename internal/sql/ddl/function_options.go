@@ -138,9 +138,9 @@ func (e *executor) checkFunctionBody(function *catalog.Function) error {
 	options := e.getPlanOptions()
 	setsSearchPath := slices.ContainsFunc(function.Settings, func(assignment string) bool { return strings.HasPrefix(assignment, "search_path=") })
 	if setsSearchPath && !function.HasStandardBody {
-		options.SearchPath = slices.Clone(values.SearchPath)
-		if index := slices.Index(options.SearchPath, "$user"); index >= 0 {
-			options.SearchPath[index] = e.Session.GetUserName()
+		options.SearchPath.Schemas = slices.Clone(values.SearchPath)
+		if index := slices.Index(options.SearchPath.Schemas, "$user"); index >= 0 {
+			options.SearchPath.Schemas[index] = e.Session.GetUserName()
 		}
 	}
 	return plpgsql.CheckFunction(options, function)

@@ -27,9 +27,10 @@ func (e *executor) createIndex(statement *pg.IndexStmt) error {
 	if relation.Table == nil || relation.Index != nil || relation.Table.Primary == nil {
 		return newRelationKindError(relation, `cannot create index on relation "%s"`, statement.Relation.Relname)
 	}
-	if err := e.Catalog.GetSchema(relation.Table.SchemaOID).CheckPrivilege(catalog.PrivilegeCreate); err != nil {
+	if err := e.CheckPrivilege(e.Catalog.GetSchema(relation.Table.SchemaOID), catalog.PrivilegeCreate); err != nil && !catalog.IsTemporary(relation.Table.OID) {
 		return err
 	}
+	defer e.SwitchToOwner(relation.Table)()
 	if err := e.checkRelationNameUnused(relation.Table.SchemaOID, statement.Idxname); err != nil {
 		return e.skipDuplicate(statement.IfNotExists, err)
 	}

@@ -29,6 +29,9 @@ func (c *likeClause) includes(option uint32) bool { return c.options&option != 0
 // copyColumns adds the columns of a LIKE clause.
 func (t *tableEditor) copyColumns(node *pg.TableLikeClause) (*likeClause, error) {
 	source, err := t.Catalog.ResolveRowDefinition(t.SearchPath, node.Relation.Schemaname, node.Relation.Relname)
+	if err == nil {
+		err = t.CheckPrivilege(source, catalog.PrivilegeSelect|catalog.PrivilegeUsage)
+	}
 	if err != nil {
 		return nil, err
 	}

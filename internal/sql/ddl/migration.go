@@ -92,9 +92,9 @@ func newFormat1Formatter(current *catalog.Catalog, text storedText, recorded []c
 	formatter.Input.Format1Dependencies = append([]catalog.Dependency{}, recorded...)
 	if text.function != nil {
 		// A body did not qualify the functions of extensions and the names in reg* literals.
-		formatter.Input.SearchPath = catalog.SearchPath{catalog.PublicSchemaName}
+		formatter.Input.SearchPath = catalog.MakeSearchPath(catalog.PublicSchemaName)
 		for extension := range current.IterateExtensions() {
-			formatter.Input.SearchPath = append(formatter.Input.SearchPath, current.GetSchemaName(extension))
+			formatter.Input.SearchPath.Schemas = append(formatter.Input.SearchPath.Schemas, current.GetSchemaName(extension))
 		}
 	}
 	return formatter

@@ -84,14 +84,14 @@ func checkConstraintNameUnused(table *catalog.Table, name string) error {
 // resolveCreationSchema returns the schema of a new object. schemaName is the qualifier of its name, or empty.
 func (e *executor) resolveCreationSchema(schemaName string) (*catalog.Schema, error) {
 	if schemaName == "" {
-		position := slices.IndexFunc(e.SearchPath, func(name string) bool {
+		position := slices.IndexFunc(e.SearchPath.Schemas, func(name string) bool {
 			schema := e.Catalog.FindSchema(name)
-			return schema != nil && schema.HasPrivilege(catalog.PrivilegeUsage)
+			return schema != nil && e.Catalog.CanSearch(e.SearchPath, schema)
 		})
 		if position < 0 {
 			return nil, sqlstate.Errorf(sqlstate.InvalidSchemaName, "no schema has been selected to create in")
 		}
-		schemaName = e.SearchPath[position]
+		schemaName = e.SearchPath.Schemas[position]
 	}
 	schema, err := e.Catalog.ResolveSchema(schemaName)
 	switch {
@@ -99,10 +99,11 @@ func (e *executor) resolveCreationSchema(schemaName string) (*catalog.Schema, er
 		return nil, err
 	case schema.OID == catalog.TemporarySchemaOID:
 		e.host.EnableTemporaryStorage()
+		return schema, e.checkDatabasePrivilege(catalog.PrivilegeTemporary)
 	case isSystemSchema(schema.OID):
 		return nil, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for schema %s", schemaName)
 	}
-	return schema, schema.CheckPrivilege(catalog.PrivilegeCreate)
+	return schema, e.CheckPrivilege(schema, catalog.PrivilegeCreate)
 }
 
 func isSystemSchema(oid catalog.OID) bool {
@@ -209,6 +210,8 @@ func (e *executor) resolveRelation(name *pg.RangeVar) (catalog.Relation, error) 
 	relation, err := e.Catalog.ResolveRelation(e.SearchPath, name.Schemaname, name.Relname)
 	if err == nil && relation.Table != nil && relation.Table.Kind == catalog.KindSystem {
 		err = sqlstate.Errorf(sqlstate.InsufficientPrivilege, "must be owner of table %s", name.Relname)
+	} else if err == nil {
+		err = e.checkOwner(getHolder(e.Catalog, relation.GetHeader().OID))
 	}
 	return relation, err
 }

@@ -44,7 +44,7 @@ func getOptionText(value *pg.Node) string {
 }
 
 // storageParameters are the accepted names of WITH (...), beside those that start with autovacuum_.
-// Only check_option and security_barrier affect results. security_invoker cannot, while the invoker owns every view.
+// Only check_option, security_barrier and security_invoker affect results.
 var storageParameters = strings.Fields(`fillfactor toast_tuple_target parallel_workers vacuum_index_cleanup
 	vacuum_truncate log_autovacuum_min_duration user_catalog_table deduplicate_items fastupdate gin_pending_list_limit
 	buffering pages_per_range autosummarize security_barrier security_invoker check_option`)

@@ -1,6 +1,8 @@
 package ddl
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/binder"
@@ -43,12 +45,13 @@ func (t *tableEditor) configurePolicy(policy *catalog.Policy, roles []*pg.Node, 
 	case using != nil && policy.Command == "insert":
 		return sqlstate.Errorf(sqlstate.SyntaxError, "only WITH CHECK expression allowed for INSERT")
 	}
-	policy.IsOwnerOnly = policy.IsOwnerOnly || len(roles) > 0
-	for _, node := range roles {
-		if err := t.checkRole(node.GetRoleSpec()); err != nil {
-			return err
-		}
-		policy.IsOwnerOnly = policy.IsOwnerOnly && node.GetRoleSpec().Roletype != pg.RoleSpecType_ROLESPEC_PUBLIC
+	switch roleOIDs, err := resolveRoleList(roles, t.resolveGrantee); {
+	case err != nil:
+		return err
+	case slices.Contains(roleOIDs, catalog.PublicRoleOID):
+		policy.RoleOIDs = nil
+	case len(roleOIDs) > 0:
+		policy.RoleOIDs = roleOIDs
 	}
 	policy.Dependencies = nil
 	if err := t.setPolicyCondition(policy, &policy.Using, using); err != nil {

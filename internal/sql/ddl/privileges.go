@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"cmp"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -11,55 +12,17 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// A database has one role, which owns every object. All privileges are recorded, but only those on schemas are checked, so
-// the owner cannot lose any other.
-
-// resolveRole accepts the names of the database's owner, and PUBLIC.
-func (e *executor) resolveRole(role *pg.RoleSpec) (catalog.OID, error) {
-	switch {
-	case role.Roletype == pg.RoleSpecType_ROLESPEC_PUBLIC:
-		return catalog.PublicRoleOID, nil
-	case role.Roletype != pg.RoleSpecType_ROLESPEC_CSTRING || role.Rolename == e.Session.GetUserName():
-		return catalog.UserRoleOID, nil
-	case role.Rolename == "pg_database_owner":
-		return catalog.DatabaseOwnerRoleOID, nil
-	}
-	return 0, sqlstate.Errorf(sqlstate.UndefinedObject, `role "%s" does not exist`, role.Rolename)
-}
-
-func (e *executor) checkRole(role *pg.RoleSpec) error {
-	_, err := e.resolveRole(role)
-	return err
-}
-
-// checkCurrentUser returns otherRoleError for an existing role other than the user.
-func (e *executor) checkCurrentUser(role *pg.RoleSpec, otherRoleError error) error {
-	switch oid, err := e.resolveRole(role); {
-	case err != nil || oid == catalog.UserRoleOID:
-		return err
-	case oid == catalog.PublicRoleOID:
-		return sqlstate.Errorf(sqlstate.UndefinedObject, `role "public" does not exist`)
-	}
-	return otherRoleError
-}
-
-func (e *executor) alterOwner(statement *pg.AlterOwnerStmt) error {
-	if err := e.checkRole(statement.Newowner); err != nil {
-		return err
-	}
-	_, err := e.resolveObject(statement.ObjectType, statement.Object)
-	return err
-}
-
 func (e *executor) grant(statement *pg.GrantStmt) error {
 	if statement.Grantor != nil {
-		if err := e.checkCurrentUser(statement.Grantor, sqlstate.Errorf(sqlstate.FeatureNotSupported, "grantor must be current user")); err != nil {
+		if grantor, err := e.resolveRole(statement.Grantor); err != nil {
 			return err
+		} else if grantor.OID != e.Access.RoleOID {
+			return sqlstate.Errorf(sqlstate.FeatureNotSupported, "grantor must be current user")
 		}
 	}
 	var oids []catalog.OID
 	for _, name := range statement.Objects {
-		resolved, err := e.resolveGrantTargets(statement, name)
+		resolved, err := resolveUnowned(e, func() ([]catalog.OID, error) { return e.resolveGrantTargets(statement, name) })
 		if err != nil {
 			return err
 		}
@@ -77,10 +40,11 @@ func (e *executor) alterDefaultPrivileges(statement *pg.AlterDefaultPrivilegesSt
 		}
 		options[option.Defname] = option.Arg.GetList().GetItems()
 	}
-	for _, role := range options["roles"] {
-		if err := e.checkCurrentUser(role.GetRoleSpec(), sqlstate.Unsupportedf("changing the default privileges of another role")); err != nil {
-			return err
-		}
+	creators, err := resolveRoleList(options["roles"], e.resolveRole)
+	if err != nil {
+		return err
+	} else if len(creators) == 0 {
+		creators = []*catalog.Role{e.getCurrentRole()}
 	}
 	var oids []catalog.OID
 	if options["schemas"] == nil {
@@ -95,16 +59,21 @@ func (e *executor) alterDefaultPrivileges(statement *pg.AlterDefaultPrivilegesSt
 		}
 		oids = append(oids, oid)
 	}
-	return e.changePrivileges(statement.Action, oids, catalog.UserRoleOID)
+	for _, creator := range creators {
+		if !e.Catalog.IsMember(e.Access.RoleOID, creator.OID, catalog.OptionInherit) {
+			return newDenial("change default privileges")
+		} else if err := e.changePrivileges(statement.Action, oids, creator.OID); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // changePrivileges applies statement to the objects with oids, or to their default privileges if creatorOID is set.
 func (e *executor) changePrivileges(statement *pg.GrantStmt, oids []catalog.OID, creatorOID catalog.OID) (err error) {
-	change := privilegeChange{statement: statement, grantees: make([]catalog.OID, len(statement.Grantees))}
-	for index, grantee := range statement.Grantees {
-		if change.grantees[index], err = e.resolveRole(grantee.GetRoleSpec()); err != nil {
-			return err
-		}
+	change := privilegeChange{executor: e, statement: statement}
+	if change.grantees, err = resolveRoleList(statement.Grantees, e.resolveGrantee); err != nil {
+		return err
 	}
 	scope := catalog.ACLScope{Kind: aclKinds[statement.Objtype], CreatorOID: creatorOID}
 	if err := change.parsePrivileges(scope); err != nil {
@@ -124,6 +93,7 @@ func (e *executor) changePrivileges(statement *pg.GrantStmt, oids []catalog.OID,
 
 // privilegeChange is a GRANT or REVOKE without its objects.
 type privilegeChange struct {
+	*executor
 	statement  *pg.GrantStmt
 	grantees   []catalog.OID
 	privileges catalog.Privileges
@@ -193,7 +163,7 @@ func (c *privilegeChange) applyToObject(object catalog.Object, scope catalog.ACL
 			return err
 		}
 	}
-	return c.applyToList(object.GetHeader(), scope, c.privileges)
+	return c.applyToList(object, scope, c.privileges)
 }
 
 func (c *privilegeChange) applyToColumns(table *catalog.Table) error {
@@ -211,36 +181,102 @@ func (c *privilegeChange) applyToColumns(table *catalog.Table) error {
 		if privileges == 0 {
 			continue
 		}
-		if err := c.applyToList(&table.Header, scope, privileges); err != nil {
+		if err := c.applyToList(table, scope, privileges); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (c *privilegeChange) applyToList(header *catalog.Header, scope catalog.ACLScope, privileges catalog.Privileges) error {
-	items := header.GetACL(scope)
-	privileges &= scope.Kind.GetPrivileges()
-	for _, grantee := range c.grantees {
-		item := catalog.ACLItem{Grantee: grantee, Grantor: cmp.Or(scope.CreatorOID, header.GetOwner()), Privileges: privileges}
-		isImplicit := grantee == catalog.UserRoleOID && scope.Kind != catalog.ACLSchema && scope.Kind != catalog.ACLColumn
-		// An owner has every grant option. If one were recorded, a dump would revoke the privilege before granting it again.
-		if c.statement.GrantOption && !isImplicit {
-			item.GrantOptions = privileges
+// includeTableACL returns items, a list of header, together with the table's list if scope is a column's.
+func includeTableACL(header *catalog.Header, scope catalog.ACLScope, items catalog.ACL) catalog.ACL {
+	if scope.Kind == catalog.ACLColumn {
+		return slices.Concat(header.GetACL(catalog.ACLScope{Kind: catalog.ACLTable}), items)
+	}
+	return items
+}
+
+// chooseGrantor returns the role of the current user that has the most grant options among privileges, and those options.
+func (c *privilegeChange) chooseGrantor(object catalog.Object, scope catalog.ACLScope, privileges catalog.Privileges) (best catalog.ACLItem, _ error) {
+	if scope.CreatorOID != 0 {
+		return catalog.ACLItem{Grantor: scope.CreatorOID, Privileges: privileges}, nil
+	}
+	header, roleOIDs := object.GetHeader(), c.Catalog.ListGrantedRoles(c.Access.RoleOID, catalog.OptionInherit)
+	items := includeTableACL(header, scope, header.GetACL(scope))
+	for _, oid := range roleOIDs {
+		options := privileges
+		if oid != header.GetOwner() {
+			options &= items.SumItems(oid).GrantOptions
 		}
+		if bits.OnesCount32(uint32(options)) > bits.OnesCount32(uint32(best.Privileges)) {
+			best = catalog.ACLItem{Grantor: oid, Privileges: options}
+		}
+	}
+	if best.Privileges == privileges || best.Privileges != 0 && len(c.statement.Privileges) == 0 {
+		return best, nil
+	} else if items.SumItems(append(roleOIDs, catalog.PublicRoleOID)...).Privileges == 0 {
+		return best, catalog.NewPermissionError(object)
+	}
+	quantity, outcome, code := "not all", "could be revoked", sqlstate.PrivilegeNotRevoked
+	if best.Privileges == 0 {
+		quantity = "no"
+	}
+	if c.statement.IsGrant {
+		outcome, code = "were granted", sqlstate.PrivilegeNotGranted
+	}
+	c.addWarning(`%s privileges %s for "%s"`, quantity, outcome, cmp.Or(header.Name, c.Session.GetDatabaseName()))
+	c.notices[len(c.notices)-1].Code = code
+	return best, nil
+}
+
+func (c *privilegeChange) applyToList(object catalog.Object, scope catalog.ACLScope, privileges catalog.Privileges) error {
+	item, err := c.chooseGrantor(object, scope, privileges&scope.Kind.GetPrivileges())
+	if err != nil || item.Privileges == 0 {
+		return err
+	} else if c.statement.GrantOption {
+		item.GrantOptions = item.Privileges
+	}
+	header := object.GetHeader()
+	items := header.GetACL(scope)
+	for _, item.Grantee = range c.grantees {
 		switch {
-		case c.statement.IsGrant && c.statement.GrantOption && grantee == catalog.PublicRoleOID:
+		case c.statement.IsGrant && c.statement.GrantOption && item.Grantee == catalog.PublicRoleOID:
 			return sqlstate.Errorf(sqlstate.InvalidGrantOperation, "grant options can only be granted to roles")
 		case c.statement.IsGrant:
 			items = items.Grant(item)
 			continue
 		case c.statement.GrantOption:
 			item.Privileges = 0
-		case isImplicit && len(header.MakeInitialACL(scope)) > 0:
-			return sqlstate.Unsupportedf("revoking a privilege from the database's owner")
+		case item.Grantee == catalog.UserRoleOID && item.Privileges&catalog.PrivilegeConnect != 0:
+			// No superuser could grant it again.
+			return sqlstate.Unsupportedf("revoking CONNECT from the database's owner")
 		}
 		items = items.Revoke(item)
 	}
-	header.SetACL(scope, items)
+	remaining := removeDependentGrants(header, scope, items)
+	if !c.statement.IsGrant && !slices.Equal(remaining, items) && c.statement.Behavior != pg.DropBehavior_DROP_CASCADE {
+		return newDependentPrivilegesError()
+	}
+	header.SetACL(scope, remaining)
 	return nil
+}
+
+// removeDependentGrants returns items without the privileges that no chain of grant options connects to the owner.
+func removeDependentGrants(header *catalog.Header, scope catalog.ACLScope, items catalog.ACL) (remaining catalog.ACL) {
+	options := map[catalog.OID]catalog.Privileges{cmp.Or(scope.CreatorOID, header.GetOwner()): ^catalog.Privileges(0)}
+	for isGrowing := true; isGrowing; {
+		isGrowing = false
+		for _, item := range includeTableACL(header, scope, items) {
+			if added := item.GrantOptions & options[item.Grantor] &^ options[item.Grantee]; added != 0 {
+				options[item.Grantee], isGrowing = options[item.Grantee]|added, true
+			}
+		}
+	}
+	for _, item := range items {
+		item.Privileges, item.GrantOptions = item.Privileges&options[item.Grantor], item.GrantOptions&options[item.Grantor]
+		if item.Privileges != 0 {
+			remaining = append(remaining, item)
+		}
+	}
+	return remaining
 }

@@ -26,6 +26,9 @@ func getRenamedObjectType(statement *pg.RenameStmt) pg.ObjectType {
 }
 
 func (e *executor) rename(statement *pg.RenameStmt) error {
+	if statement.RenameType == pg.ObjectType_OBJECT_ROLE {
+		return e.renameRole(statement)
+	}
 	target, err := e.resolveRenamed(statement)
 	if err != nil {
 		return err

@@ -59,7 +59,7 @@ func (e *executor) scanColumns(definition *catalog.Table, positions []int, visit
 }
 
 func (e *executor) newReporter(definition *catalog.Table) table.Reporter {
-	return table.Reporter{Table: definition, SchemaName: e.Catalog.GetSchemaName(definition), Settings: &e.Settings}
+	return table.Reporter{Table: definition, SchemaName: e.Catalog.GetSchemaName(definition), Viewer: e.GetViewer()}
 }
 
 // writeRows saves the table and calls write with the saved definition and a writer of it.
@@ -74,7 +74,7 @@ func (t *tableEditor) writeRows(write func(saved *catalog.Table, writer *table.W
 	if err != nil {
 		return err
 	}
-	writer.SetSession(&t.Settings, t.Meter)
+	writer.SetSession(t.GetViewer(), t.Meter)
 	return write(compiled.table, writer)
 }
 

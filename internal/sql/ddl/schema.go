@@ -12,10 +12,18 @@ import (
 )
 
 func (e *executor) createSchema(statement *pg.CreateSchemaStmt) error {
+	if err := e.checkDatabasePrivilege(catalog.PrivilegeCreate); err != nil {
+		return err
+	}
 	if statement.Authrole != nil {
-		if err := e.checkRole(statement.Authrole); err != nil {
+		owner, err := e.resolveRole(statement.Authrole)
+		if err == nil {
+			err = e.checkCanSetRole(owner)
+		}
+		if err != nil {
 			return err
 		}
+		defer e.Identity.SwapDefiner(e.Identity.SwapDefiner(owner.OID))
 	}
 	name := cmp.Or(statement.Schemaname, e.Session.GetUserName())
 	if err := e.checkNewSchemaName(name); err != nil {
@@ -27,7 +35,7 @@ func (e *executor) createSchema(statement *pg.CreateSchemaStmt) error {
 	// The statements inside CREATE SCHEMA create their objects in the new schema.
 	searchPath := e.SearchPath
 	defer func() { e.SearchPath = searchPath }()
-	e.SearchPath = append(catalog.SearchPath{name}, searchPath...)
+	e.SearchPath.Schemas = append([]string{name}, searchPath.Schemas...)
 	elements := slices.Clone(statement.SchemaElts)
 	slices.SortStableFunc(elements, func(a, b *pg.Node) int { return getElementRank(a) - getElementRank(b) })
 	for _, element := range elements {
@@ -65,5 +73,5 @@ func (e *executor) resolveUserSchema(name string) (catalog.OID, error) {
 	if isSystemSchema(schema.OID) {
 		return 0, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "must be owner of schema %s", name)
 	}
-	return schema.OID, nil
+	return schema.OID, e.checkOwner(schema)
 }

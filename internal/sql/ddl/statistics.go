@@ -85,7 +85,7 @@ func (e *executor) resolveStatistics(names []*pg.Node) (catalog.OID, error) {
 	}
 	for _, schema := range e.Catalog.GetSearchedSchemas(e.SearchPath, schemaName) {
 		if statistics := e.Catalog.FindStatistics(schema.OID, name); statistics != nil {
-			return statistics.OID, nil
+			return statistics.OID, e.checkOwner(e.Catalog.GetOwningTable(statistics.OID))
 		}
 	}
 	return 0, sqlstate.Errorf(sqlstate.UndefinedObject, `statistics object "%s" does not exist`, catalog.JoinName(schemaName, name))

@@ -90,7 +90,7 @@ func listStoredTexts(old, object catalog.Object) []storedText {
 
 // newDetachedFormatter returns a formatter of stored text that depends on no session, so that databases can share its results.
 func newDetachedFormatter(input, output *catalog.Catalog) *deparse.Formatter {
-	names := pgcatalog.NewObjectNames(&exec.Environment{Catalog: input, SearchPath: catalog.SearchPath{catalog.PublicSchemaName}})
+	names := pgcatalog.NewObjectNames(&exec.Environment{Catalog: input, SearchPath: catalog.MakeSearchPath(catalog.PublicSchemaName)})
 	return &deparse.Formatter{
 		Input:    plan.Options{Catalog: input, LookupSystemFunctions: pgcatalog.LookupFunctions}.ForStoredText(),
 		Output:   catalog.Names{Catalog: output, SearchPath: catalog.StoredSearchPath},

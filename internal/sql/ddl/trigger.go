@@ -26,14 +26,18 @@ func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 	if statement.Row {
 		trigger.Type |= catalog.TriggerForEachRow
 	}
-	table, err := e.resolveTable(statement.Relation)
+	table, err := resolveUnowned(e, func() (*catalog.Table, error) { return e.resolveTable(statement.Relation) })
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(checkTriggerClauses(statement, trigger.Type, table), setTransitionTables(trigger, statement, table)); err != nil {
+	if err := cmp.Or(e.CheckPrivilege(table, catalog.PrivilegeTrigger), checkTriggerClauses(statement, trigger.Type, table),
+		setTransitionTables(trigger, statement, table)); err != nil {
 		return err
 	}
-	function, err := e.resolveTriggerFunction(statement.Funcname)
+	function, err := resolveUnowned(e, func() (*catalog.Function, error) { return e.resolveTriggerFunction(statement.Funcname) })
+	if err == nil {
+		err = e.CheckPrivilege(function, catalog.PrivilegeExecute)
+	}
 	if err != nil {
 		return err
 	}

@@ -10,7 +10,10 @@ import (
 
 // truncate empties tables by giving them new index IDs, so its cost does not depend on their size.
 func (e *executor) truncate(statement *pg.TruncateStmt) error {
-	tables, err := e.listTruncatedTables(statement)
+	tables, err := resolveUnowned(e, func() ([]*catalog.Table, error) { return e.listTruncatedTables(statement) })
+	for index := 0; index < len(tables) && err == nil; index++ {
+		err = e.CheckPrivilege(tables[index], catalog.PrivilegeTruncate)
+	}
 	if err != nil {
 		return err
 	}
@@ -26,6 +29,9 @@ func (e *executor) truncate(statement *pg.TruncateStmt) error {
 			continue
 		}
 		for _, sequence := range e.Catalog.GetOwnedSequences(table) {
+			if err := e.checkOwner(sequence); err != nil {
+				return err
+			}
 			err := edit(e, sequence, func(sequence *catalog.Sequence) error { return e.restartSequence(sequence, sequence.Start) })
 			if err != nil {
 				return err

@@ -82,7 +82,7 @@ func (e *executor) executeCluster(statement *pg.ClusterStmt) error {
 	if statement.Relation == nil {
 		return nil
 	}
-	table, err := e.resolveTable(statement.Relation)
+	table, err := e.resolveMaintainedTable(statement.Relation)
 	if err != nil || statement.Indexname == "" {
 		return err
 	}

@@ -32,7 +32,7 @@ func (e *executor) resolveTypeDefiner(objectType pg.ObjectType, name *pg.Node) (
 	case isTable && !table.IsType():
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "%s is a table's row type", resolved).WithHint("Use ALTER TABLE instead.")
 	}
-	return definer, nil
+	return definer, e.checkOwner(definer)
 }
 
 func (e *executor) createCompositeType(statement *pg.CompositeTypeStmt) error {

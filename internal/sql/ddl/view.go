@@ -62,6 +62,9 @@ func (e *executor) createView(statement *pg.ViewStmt) error {
 	if mismatch := checkRelationKind(existing, pg.ObjectType_OBJECT_VIEW); mismatch != nil {
 		return mismatch
 	}
+	if err := e.checkOwner(existing.Table); err != nil {
+		return err
+	}
 	before := e.Catalog
 	return e.editTable(existing.Table, func(t *tableEditor) error {
 		if err := define(t); err != nil || len(t.table.Columns) == len(existing.Table.Columns) {

@@ -1,7 +1,6 @@
 package deparse
 
 import (
-	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/sql/binder"
@@ -44,12 +43,12 @@ func (f *Formatter) formatCached(site binder.ExpressionSite, storedText string) 
 	}
 	options := outputOptions{f.Style, f.DatabaseName, f.Settings.Location, f.Settings.IntervalStyle, f.Settings.FloatDigitReduction}
 	entry, _ := current.PrintedExpressions.Load(key)
-	if printed, isFound := entry.(*printedExpression); isFound && printed.options == options && slices.Equal(printed.searchPath, f.Output.SearchPath) {
+	if printed, isFound := entry.(*printedExpression); isFound && printed.options == options && printed.searchPath.Equal(f.Output.SearchPath) {
 		return printed.text, nil
 	}
 	result, err := f.FormatText(site, storedText)
 	if err == nil {
-		current.PrintedExpressions.Store(key, &printedExpression{options, slices.Clone(f.Output.SearchPath), result.Text})
+		current.PrintedExpressions.Store(key, &printedExpression{options, f.Output.SearchPath, result.Text})
 	}
 	return result.Text, err
 }

@@ -143,7 +143,7 @@ func (d *Deparser) formatOperator(e *plan.Expr) string {
 	}
 	extension := d.Names.Catalog.FindExtension(e.Call.Function.Extension)
 	d.AddDependency(catalog.Dependency{OID: extension.OID})
-	if schemaName := d.Names.Catalog.GetSchemaName(extension); !slices.Contains(d.Names.SearchPath, schemaName) {
+	if schemaName := d.Names.Catalog.GetSchemaName(extension); !slices.Contains(d.Names.SearchPath.Schemas, schemaName) {
 		return "OPERATOR(" + types.QuoteIdentifier(schemaName) + "." + e.Name + ")"
 	}
 	return e.Name

@@ -91,6 +91,7 @@ func (n storedObjectNames) FormatObjectName(aliasType *types.Type, oid types.OID
 		n.printer.AddDependency(catalog.Dependency{OID: catalog.GetDefiningOID(n.printer.Names.Catalog.GetType(oid))})
 	case isFunction || aliasType.Is(types.RegClass) || aliasType.Is(types.RegNamespace):
 		n.printer.AddDependency(catalog.Dependency{OID: oid})
+	case aliasType.Is(types.RegRole) && oid >= catalog.FirstUserOID:
 	default:
 		return name, true
 	}

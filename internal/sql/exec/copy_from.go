@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -114,7 +115,7 @@ func (c *copyInput) bind(options plan.Options, statement *pg.CopyStmt) (target *
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, `cannot copy to view "%s"`, c.definition.Name).
 			WithHint("To enable copying to a view, provide an INSTEAD OF INSERT trigger.")
 	}
-	if err := binder.CheckWritable(c.definition); err != nil {
+	if err := cmp.Or(binder.CheckWritable(c.definition), c.checkAccess()); err != nil {
 		return nil, err
 	}
 	for _, position := range c.positions {

@@ -27,6 +27,8 @@ type Environment struct {
 	Txn              kv.StatementTxn
 	Catalog          *catalog.Catalog
 	SearchPath       catalog.SearchPath
+	Access           catalog.Access
+	Identity         Identity
 	SystemTables     SystemTables
 	Routines         Routines
 	Triggers         TriggerRunner

@@ -14,8 +14,9 @@ type mutationOperator struct {
 	input     operator
 	writer    *tableWriter // Set by start.
 	// events are the statement-level events, in the order of their BEFORE triggers.
-	events     []triggerEvent
-	viewChecks []evaluator // Parallels base.ViewChecks.
+	events       []triggerEvent
+	viewChecks   []evaluator // Parallels base.ViewChecks.
+	policyChecks []evaluator // Parallels base.PolicyChecks.
 	// oldRow and newRow are reused for each row.
 	oldRow, newRow []types.Datum
 }
@@ -37,6 +38,9 @@ func (e *execution) initializeMutation(o *mutationOperator, base *plan.MutationB
 	e.writtenTableOIDs = append(e.writtenTableOIDs, base.Target.Table.OID)
 	width := len(base.Outputs)
 	*o = mutationOperator{execution: e, base: base, input: e.build(base.Input), oldRow: e.newScratch(width), newRow: e.newScratch(width)}
+	for _, check := range base.PolicyChecks {
+		o.policyChecks = append(o.policyChecks, e.compile(check.Condition))
+	}
 	for _, check := range base.ViewChecks {
 		o.viewChecks = append(o.viewChecks, e.compile(check.Condition))
 	}
@@ -63,6 +67,7 @@ func (o *mutationOperator) start() (err error) {
 	if primary := o.base.Target.Table.Primary; primary != nil {
 		e.environment.Txn.AnnounceInsert(primary.ID)
 	}
+	o.writer.operator = o
 	o.writer.isIsolated = len(e.statement.Writers) == 0 && !e.statement.CallsUserFunctions
 	for _, event := range o.events {
 		o.writer.isIsolated = o.writer.isIsolated && !o.base.Target.RunsUserCode(event.event)
@@ -74,6 +79,7 @@ func (o *mutationOperator) start() (err error) {
 }
 
 func (o *mutationOperator) end() error {
+	o.writer.operator = nil
 	for i := len(o.events) - 1; i >= 0; i-- {
 		if err := o.writer.endEvent(o.events[i].event, o.events[i].assignedPositions); err != nil {
 			return err
@@ -259,7 +265,13 @@ func (o *modifyOperator) changeStoredRow(action *compiledAction) (bool, error) {
 
 func (o *modifyOperator) changeRow(action *compiledAction, old storedRow) (bool, error) {
 	if action.Event == catalog.TriggerOnDelete {
+		if err := o.checkPolicies(plan.CheckMergeDelete, old.values); err != nil {
+			return false, err
+		}
 		return o.writer.deleteRow(old)
+	}
+	if err := o.checkPolicies(plan.CheckMergeUpdate, old.values); err != nil {
+		return false, err
 	}
 	return o.updateStoredRow(old, &action.changes)
 }

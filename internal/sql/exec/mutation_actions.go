@@ -175,6 +175,9 @@ func (q *mutationQueue) modifyChildren(search *childSearch) error {
 	}
 	// The statement's own rows are written; from here on, actions can follow each other on one row.
 	writer.isIsolated = false
+	if q.environment.Access.RoleOID != reference.Child.GetOwner() {
+		defer q.environment.SwitchToOwner(reference.Child)()
+	}
 	if triggers := q.environment.Triggers; writer.target.RunsUserCode(catalog.TriggerOnUpdate) || writer.target.RunsUserCode(catalog.TriggerOnDelete) {
 		// An action is a statement of its own, whose STABLE functions see the change of the parent.
 		defer triggers.SwapStableSavepoint(triggers.SwapStableSavepoint(q.environment.Txn.Savepoint()))

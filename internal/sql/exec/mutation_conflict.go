@@ -168,6 +168,10 @@ func (r *conflictResolver) upsertRow(ordinal int, row []types.Datum) (isAffected
 	if err := r.base.Target.Decoder.Decode(pair.Value, r.oldRow); err != nil {
 		return false, false, err
 	}
+	// The WHERE clause must not see a row that the policies hide.
+	if err := r.checkPolicies(plan.CheckConflictingRow, r.oldRow); err != nil {
+		return false, false, err
+	}
 	r.execution.storeRegisters(r.base.Outputs, r.oldRow)
 	r.execution.storeRegisters(r.action.Excluded, row)
 	if isUpdated, err = testCondition(r.condition); isUpdated {

@@ -88,7 +88,7 @@ func requireParent(environment *Environment, key []byte, reference *plan.Referen
 }
 
 func newChildReporter(environment *Environment, reference *plan.Reference) *table.Reporter {
-	return &table.Reporter{Table: reference.Child, SchemaName: reference.ChildSchemaName, Settings: &environment.Settings}
+	return &table.Reporter{Table: reference.Child, SchemaName: reference.ChildSchemaName, Viewer: environment.GetViewer()}
 }
 
 func newMissingParentError(environment *Environment, reference *plan.Reference, values []types.Datum) error {

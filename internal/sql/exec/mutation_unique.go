@@ -101,5 +101,5 @@ func (c *keyCheck) verify(environment *Environment, read kv.Read, result kv.Resu
 
 func (c *keyCheck) newReporter(environment *Environment) *table.Reporter {
 	definition := environment.Catalog.GetTable(c.tableOID)
-	return &table.Reporter{Table: definition, SchemaName: environment.Catalog.GetSchemaName(definition), Settings: &environment.Settings}
+	return &table.Reporter{Table: definition, SchemaName: environment.Catalog.GetSchemaName(definition), Viewer: environment.GetViewer()}
 }

@@ -22,6 +22,8 @@ type tableWriter struct {
 	queue       *mutationQueue
 	environment *Environment  // Nil between executions.
 	rows        *table.Writer // Nil for a view, whose INSTEAD OF triggers write the rows.
+	// operator applies the policies to new rows. It is nil during referential actions, which no policy restricts.
+	operator *mutationOperator
 	// domainPositions are the columns whose type contains a domain.
 	domainPositions     []int
 	laterCheckedIndexes []*catalog.Index
@@ -113,7 +115,7 @@ func (w *tableWriter) attach(environment *Environment) {
 	}
 	w.environment = environment
 	if w.rows != nil {
-		w.rows.SetSession(&environment.Settings, environment.Meter)
+		w.rows.SetSession(environment.GetViewer(), environment.Meter)
 	}
 	for _, evaluator := range w.evaluators {
 		evaluator.attach(environment)
@@ -132,13 +134,13 @@ func (w *tableWriter) detach() {
 		w.lastParentKeys[i] = w.lastParentKeys[i][:0]
 	}
 	if w.rows != nil {
-		w.rows.SetSession(nil, nil)
+		w.rows.SetSession(table.Viewer{}, nil)
 	}
-	w.environment, w.isIsolated = nil, false
+	w.environment, w.operator, w.isIsolated = nil, nil, false
 }
 
 func (w *tableWriter) getReporter() *table.Reporter {
-	return &table.Reporter{Table: w.target.Table, SchemaName: w.target.SchemaName, Settings: &w.environment.Settings}
+	return &table.Reporter{Table: w.target.Table, SchemaName: w.target.SchemaName, Viewer: w.environment.GetViewer()}
 }
 
 // fillDefaults sets the column at position to its default in each of rows, which are concatenated. A sequence is
@@ -154,6 +156,11 @@ func (w *tableWriter) fillDefaults(rows []types.Datum, position int) (err error)
 		case columnDefault.Sequence == nil:
 			*value, err = w.defaults[position].Evaluate(nil)
 		default:
+			if start == 0 && !columnDefault.IsIdentity {
+				if err := w.environment.CheckPrivilege(columnDefault.Sequence, advancePrivileges); err != nil {
+					return err
+				}
+			}
 			if block.count == 0 {
 				if block, err = allocateSequenceBlock(w.environment, columnDefault.Sequence, (len(rows)-start)/width); err != nil {
 					return err
@@ -217,6 +224,15 @@ func (w *tableWriter) completeRow(oldRow, row []types.Datum, convertedPositions 
 	w.environment.Meter.Shrink(size)
 	if err := cmp.Or(w.checkInvalidIndexes(oldRow, row), w.checkDomains(oldRow, row, convertedPositions)); err != nil {
 		return err
+	}
+	if o := w.operator; o != nil && len(o.policyChecks) > 0 {
+		kind := plan.CheckUpdatedRow
+		if oldRow == nil {
+			kind = plan.CheckInsertedRow
+		}
+		if err := o.checkPolicies(kind, row); err != nil {
+			return err
+		}
 	}
 	for position := range row {
 		if row[position].IsNull() && definition.Columns[position].NotNull {

@@ -13,6 +13,9 @@ import (
 // sequencePruneInterval is the number of newly used sequences after which a session forgets the dropped ones.
 const sequencePruneInterval = 256
 
+// Any one of these privileges allows nextval, or currval.
+const advancePrivileges, readPrivileges = catalog.PrivilegeUsage | catalog.PrivilegeUpdate, catalog.PrivilegeUsage | catalog.PrivilegeSelect
+
 // SequenceState implements builtins.Sequences for one session. It caches no unused value, so values increase across
 // sessions and query nodes.
 type SequenceState struct {
@@ -75,9 +78,12 @@ func (s *SequenceState) setCurrentValue(oid types.OID, value int64) {
 	}
 }
 
-func (s *SequenceState) resolveSequence(oid types.OID) (*catalog.Sequence, error) {
+// resolveSequence requires one of privileges, unless there is none.
+func (s *SequenceState) resolveSequence(oid types.OID, privileges catalog.Privileges) (*catalog.Sequence, error) {
 	relation := s.environment.Catalog.GetRelation(oid)
 	switch {
+	case relation.Sequence != nil && privileges != 0:
+		return relation.Sequence, s.environment.CheckPrivilege(relation.Sequence, privileges)
 	case relation.Sequence != nil:
 		return relation.Sequence, nil
 	case relation.Exists():
@@ -92,8 +98,12 @@ func (s *SequenceState) resolveSequence(oid types.OID) (*catalog.Sequence, error
 }
 
 // NextValue implements nextval.
-func (s *SequenceState) NextValue(oid types.OID) (int64, error) {
-	sequence, err := s.resolveSequence(oid)
+func (s *SequenceState) NextValue(oid types.OID, isIdentity bool) (int64, error) {
+	privileges := advancePrivileges
+	if isIdentity {
+		privileges = 0
+	}
+	sequence, err := s.resolveSequence(oid, privileges)
 	if err != nil {
 		return 0, err
 	}
@@ -103,7 +113,7 @@ func (s *SequenceState) NextValue(oid types.OID) (int64, error) {
 
 // GetCurrentValue implements currval.
 func (s *SequenceState) GetCurrentValue(oid types.OID) (int64, error) {
-	sequence, err := s.resolveSequence(oid)
+	sequence, err := s.resolveSequence(oid, readPrivileges)
 	if err != nil {
 		return 0, err
 	}
@@ -130,12 +140,12 @@ func (s *SequenceState) GetLastValue() (int64, error) {
 	} else if s.environment.Catalog.GetSequence(s.lastOID) == nil {
 		return 0, sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
 	}
-	return s.currentValues[s.lastOID], nil
+	return s.currentValues[s.lastOID], s.environment.CheckPrivilege(s.environment.Catalog.GetSequence(s.lastOID), readPrivileges)
 }
 
 // SetValue implements setval.
 func (s *SequenceState) SetValue(oid types.OID, value int64, isCalled bool) error {
-	sequence, err := s.resolveSequence(oid)
+	sequence, err := s.resolveSequence(oid, catalog.PrivilegeUpdate)
 	if err != nil {
 		return err
 	}

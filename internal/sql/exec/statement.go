@@ -60,6 +60,9 @@ func (s *Statement) Start(environment *Environment, parameters []types.Datum) (*
 	if len(parameters) < len(s.ParameterTypes) {
 		return nil, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", len(parameters)+1)
 	}
+	if s.AccessError != nil {
+		return nil, new(*s.AccessError)
+	}
 	if err := s.checkViewAccess(environment); err != nil {
 		return nil, err
 	}

@@ -62,7 +62,8 @@ func (t *replayingTxn) Read(ctx context.Context, reads []kv.Read, options kv.Rea
 func newEnvironment(t testing.TB) *exec.Environment {
 	meter := admission.NewUnlimitedMeter()
 	meter.Start(t.Context())
-	environment := &exec.Environment{StatementContext: t.Context(), Catalog: catalog.Empty, SearchPath: []string{"public"}}
+	environment := &exec.Environment{StatementContext: t.Context(), Catalog: catalog.Empty, SearchPath: catalog.MakeSearchPath("public")}
+	environment.Access.RoleOID, environment.Identity = catalog.UserRoleOID, ownerIdentity{}
 	environment.Meter, environment.Host = meter, environment
 	database := storagetest.NewDatabase(t)
 	txn := database.Begin(kv.TxnOptions{Meter: meter})
@@ -189,3 +190,8 @@ func TestInterruptedCursorReturnsNoRowWithItsError(t *testing.T) {
 	require.Error(t, err)
 	require.Zero(t, len(row))
 }
+
+// ownerIdentity is the identity in a database that has only its owner.
+type ownerIdentity struct{ exec.Identity }
+
+func (ownerIdentity) SwapDefiner(catalog.OID) catalog.OID { return 0 }

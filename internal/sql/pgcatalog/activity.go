@@ -3,6 +3,7 @@ package pgcatalog
 import (
 	"cmp"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -44,8 +45,12 @@ func (s *scan) listSessions() {
 	}
 	for _, session := range snapshot.Sessions {
 		added := s.add("datid", databaseOID, "datname", s.Session.GetDatabaseName(), "pid", int(session.ProcessID),
-			"usesysid", userRoleOID, "usename", s.Session.GetUserName(), "application_name", session.ApplicationName,
-			"backend_start", convertTime(session.StartTime), "xact_start", convertTime(session.TransactionTime),
+			"usesysid", session.RoleOID, "usename", s.getRoleName(session.RoleOID), "application_name", session.ApplicationName)
+		if !s.Catalog.IsMember(s.Access.RoleOID, session.RoleOID, catalog.OptionInherit) {
+			added.set("query", "<insufficient privilege>")
+			continue
+		}
+		added.set("backend_start", convertTime(session.StartTime), "xact_start", convertTime(session.TransactionTime),
 			"query_start", convertTime(session.QueryTime), "state_change", convertTime(session.StateChangeTime),
 			"state", string(session.State), "query", session.Query, "backend_type", "client backend")
 		if client, err := netip.ParseAddrPort(session.ClientAddress); err == nil {
@@ -136,11 +141,28 @@ func listBlockers(c call) (any, error) {
 	return types.NewArray(blockerIDs), c.Meter.Step(len(snapshot.Sessions) + len(snapshot.Locks))
 }
 
+// checkCanSignal lets the database's owner signal every session, as if it had the role pg_signal_backend.
+func checkCanSignal(c call, processID int32) error {
+	if c.Access.RoleOID == userRoleOID {
+		return nil
+	}
+	snapshot, err := getActivity(c.Environment)
+	if err == nil && !slices.ContainsFunc(snapshot.Sessions, func(session activity.Session) bool {
+		return session.ProcessID == processID && c.Catalog.IsMember(c.Access.RoleOID, session.RoleOID, catalog.OptionInherit)
+	}) {
+		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied to signal process %d", processID)
+	}
+	return err
+}
+
 func signalSession(isTermination bool) implementation {
 	return func(c call) (any, error) {
 		monitor, ok := c.Session.(activity.Monitor)
 		if !ok {
 			return nil, errNoMonitor
+		}
+		if err := checkCanSignal(c, int32(c.args[0].GetInt())); err != nil {
+			return nil, err
 		}
 		return monitor.SignalSession(int32(c.args[0].GetInt()), isTermination)
 	}

@@ -66,11 +66,15 @@ func checkIndexes(c call) (rows [][]any, err error) {
 	}
 	for definition := range catalog.IterateObjects[*catalog.Table](c.Catalog) {
 		// The rows of another table may not decode.
-		if definition.Primary == nil || !definition.HasIndexes() || sharingOIDs[definition.OID] {
+		if definition.Primary == nil || !definition.HasIndexes() || sharingOIDs[definition.OID] ||
+			c.Access.RoleOID != userRoleOID && !c.Catalog.IsOwner(c.Access.RoleOID, definition) {
 			continue
 		}
 		checker := &indexChecker{call: c, table: definition}
-		if err := checker.checkTable(); err != nil {
+		restoreRole := c.SwitchToOwner(definition)
+		err := checker.checkTable()
+		restoreRole()
+		if err != nil {
 			return nil, err
 		}
 		rows = append(rows, checker.problems...)
@@ -136,7 +140,7 @@ func (k *indexChecker) digestRows() ([]entryDigest, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer.SetSession(nil, k.Meter)
+	writer.SetSession(table.Viewer{}, k.Meter)
 	expected, misplacedCount := make([]entryDigest, len(k.table.Indexes)), 0
 	var primaryKey []byte
 	err = table.Scan(k.StatementContext, k.Txn, k.Meter, k.table, nil, func(rowKey []byte, row []types.Datum) (err error) {

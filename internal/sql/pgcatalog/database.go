@@ -15,7 +15,6 @@ const (
 	internalLanguageOID  catalog.OID = 12
 	sqlLanguageOID       catalog.OID = 14
 	defaultTablespaceOID catalog.OID = 1663
-	databaseOwnerRoleOID             = catalog.DatabaseOwnerRoleOID
 	plpgsqlExtensionOID  catalog.OID = 13615
 	plpgsqlLanguageOID   catalog.OID = 13619
 	databaseOID          catalog.OID = 16382
@@ -25,11 +24,6 @@ const (
 	localeName   = "C.UTF-8"
 )
 
-// listRoleNames returns the tenant's role, and those that own the built-in objects and the schema public.
-func listRoleNames(userName string) []catalog.NamedOID {
-	return append(slices.Clip(catalog.SystemRoles), catalog.NamedOID{OID: userRoleOID, Name: userName})
-}
-
 func findName(objects []catalog.NamedOID, oid catalog.OID) (string, bool) {
 	for _, object := range objects {
 		if object.OID == oid {
@@ -37,24 +31,6 @@ func findName(objects []catalog.NamedOID, oid catalog.OID) (string, bool) {
 		}
 	}
 	return "", false
-}
-
-func (s *scan) getRoleName(oid catalog.OID) string {
-	name, _ := findName(listRoleNames(s.Session.GetUserName()), oid)
-	return name
-}
-
-func (s *scan) listRoles() {
-	for _, role := range listRoleNames(s.Session.GetUserName()) {
-		s.add("oid", role.OID, "rolname", role.Name, "rolsuper", false, "rolinherit", true, "rolcreaterole", false,
-			"rolcreatedb", false, "rolcanlogin", role.OID == userRoleOID, "rolreplication", false, "rolconnlimit", -1,
-			"rolpassword", "********", "rolbypassrls", false)
-	}
-}
-
-func (s *scan) listUsers() {
-	s.add("usename", s.Session.GetUserName(), "usesysid", userRoleOID, "usecreatedb", false, "usesuper", false,
-		"userepl", false, "usebypassrls", false, "passwd", "********")
 }
 
 func (s *scan) listDatabases() {
@@ -79,13 +55,9 @@ func listSchemas(c *catalog.Catalog) []*catalog.Schema {
 	return slices.AppendSeq(schemas, catalog.IterateObjects[*catalog.Schema](c))
 }
 
-func getSchemaOwner(schema *catalog.Schema) catalog.OID {
-	return choose(schema.OID == catalog.PublicSchemaOID, databaseOwnerRoleOID, getOwner(schema.OID))
-}
-
 func (s *scan) listNamespaces() {
 	for _, schema := range listSchemas(s.Catalog) {
-		added := s.add("oid", schema.OID, "nspname", schema.Name, "nspowner", getSchemaOwner(schema))
+		added := s.add("oid", schema.OID, "nspname", schema.Name, "nspowner", schema.GetOwner())
 		s.setACL(added, "nspacl", &schema.Header, catalog.ACLScope{Kind: catalog.ACLSchema})
 	}
 }
@@ -98,8 +70,11 @@ func (s *scan) listSessionDefaults() {
 	}
 	database := s.Catalog.GetDatabase()
 	add(databaseOID, 0, database.DatabaseSettings)
-	add(0, userRoleOID, database.RoleSettings)
-	add(databaseOID, userRoleOID, database.RoleInDatabaseSettings)
+	for _, role := range s.Catalog.ListRoles() {
+		global, inDatabase := s.getRoleSettings(role)
+		add(0, role.OID, global)
+		add(databaseOID, role.OID, inDatabase)
+	}
 }
 
 func (s *scan) listAccessMethods() {
@@ -141,7 +116,7 @@ var plpgsqlExtension = &catalog.Extension{Version: "1.0", Header: catalog.Header
 
 func (s *scan) listExtensions() {
 	for _, extension := range slices.AppendSeq([]*catalog.Extension{plpgsqlExtension}, catalog.IterateObjects[*catalog.Extension](s.Catalog)) {
-		s.add("oid", extension.OID, "extname", extension.Name, "extowner", getOwner(extension.OID), "extnamespace", extension.SchemaOID,
+		s.add("oid", extension.OID, "extname", extension.Name, "extowner", extension.GetOwner(), "extnamespace", extension.SchemaOID,
 			"extrelocatable", extension != plpgsqlExtension, "extversion", extension.Version)
 	}
 }

@@ -1,7 +1,6 @@
 package pgcatalog
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -83,7 +82,7 @@ func formatType(c call) (any, error) {
 // listPathSchemas returns the names of the search path's schemas that exist.
 func listPathSchemas(c call, includeImplicit bool) []string {
 	names := mapSlice(c.Catalog.GetSearchedSchemas(c.SearchPath, ""), func(schema *catalog.Schema) string { return schema.Name })
-	return slices.DeleteFunc(names, func(name string) bool { return !includeImplicit && !slices.Contains(c.SearchPath, name) })
+	return slices.DeleteFunc(names, func(name string) bool { return !includeImplicit && !slices.Contains(c.SearchPath.Schemas, name) })
 }
 
 func getCurrentSchema(c call) (any, error) {
@@ -97,12 +96,7 @@ func listCurrentSchemas(c call) (any, error) {
 	return types.NewArray(toDatums(listPathSchemas(c, c.args[0].GetBool()))), nil
 }
 
-func getUserByID(c call) (any, error) {
-	if name, ok := findName(listRoleNames(c.Session.GetUserName()), c.getOID(0)); ok {
-		return name, nil
-	}
-	return fmt.Sprintf("unknown (OID=%d)", c.getOID(0)), nil
-}
+func getUserByID(c call) (any, error) { return c.GetRoleNames().GetName(c.getOID(0)), nil }
 
 func getSerialSequence(c call) (any, error) {
 	oid, err := c.Names.ResolveObjectName(types.RegClass, c.getText(0))

@@ -33,7 +33,7 @@ func (n objectNames) ResolveObjectName(aliasType *types.Type, text string) (type
 	case types.RegProcedure.OID:
 		return n.resolveSignature(text)
 	case types.RegRole.OID:
-		return resolveNamed(listRoleNames(n.environment.Session.GetUserName()), text, `role "%s" does not exist`)
+		return resolveNamed(n.listRoleNames(), text, `role "%s" does not exist`)
 	case types.RegCollation.OID:
 		return resolveNamed(catalog.Collations, text, `collation "%s" for encoding "UTF8" does not exist`)
 	default:
@@ -136,9 +136,15 @@ func (n objectNames) FormatObjectName(aliasType *types.Type, oid types.OID) (nam
 		names := getNames(n.environment)
 		return choose(aliasType.Is(types.RegProc), names.FormatFunction, names.FormatSignature)(function), true
 	case types.RegRole.OID:
-		name, ok = findName(listRoleNames(n.environment.Session.GetUserName()), oid)
+		name, ok = findName(n.listRoleNames(), oid)
 	case types.RegCollation.OID:
 		name, ok = findName(catalog.Collations, oid)
 	}
 	return types.QuoteIdentifier(name), ok
+}
+
+func (n objectNames) listRoleNames() []catalog.NamedOID {
+	return mapSlice(n.environment.Catalog.ListRoles(), func(role *catalog.Role) catalog.NamedOID {
+		return catalog.NamedOID{OID: role.OID, Name: n.environment.GetRoleNames().GetName(role.OID)}
+	})
 }

@@ -27,17 +27,13 @@ func getRelationKind(table *catalog.Table) rune {
 	}
 }
 
-func getOwner(oid catalog.OID) catalog.OID {
-	return choose(oid < catalog.FirstUserOID, systemRoleOID, userRoleOID)
-}
-
 // addClass appends the columns that every kind of relation has, and reports whether the query can use the row.
 func (s *scan) addClass(header catalog.Header, kind rune) (row, bool) {
 	if !s.accepts("oid", header.OID) || !s.accepts("relname", header.Name) ||
 		!s.accepts("relnamespace", header.SchemaOID) || !s.accepts("relkind", kind) {
 		return row{}, false
 	}
-	added := s.add("oid", header.OID, "relname", header.Name, "relnamespace", header.SchemaOID, "relowner", getOwner(header.OID),
+	added := s.add("oid", header.OID, "relname", header.Name, "relnamespace", header.SchemaOID, "relowner", s.findOwner(header.OID),
 		"relkind", kind, "relpersistence", choose(catalog.IsTemporary(header.OID), 't', 'p'), "relreplident", 'n', "relispopulated", true, "reltuples", -1.0,
 		"relfilenode", choose(kind == 'v', 0, header.OID))
 	s.setACL(added, "relacl", &header, catalog.ACLScope{Kind: choose(kind == 'S', catalog.ACLSequence, catalog.ACLTable)})
@@ -57,7 +53,7 @@ func (s *scan) listClasses() {
 				"relhasindex", table.HasIndexes(), "relpersistence", persistence,
 				"relnatts", table.LastColumnID, "relchecks", len(table.Checks), "relhasrules", table.Query != "",
 				"relhastriggers", s.hasTriggers(table),
-				"relrowsecurity", table.RowSecurity, "relispopulated", !table.Unpopulated,
+				"relrowsecurity", table.RowSecurity, "relforcerowsecurity", table.ForcesRowSecurity, "relispopulated", !table.Unpopulated,
 				"relreplident", cmp.Or(rune(table.ReplicaIdentity), choose(kind == 'v', 'n', 'd')), "reloptions", table.Options)
 		}
 		for index := range table.IterateIndexes() {
@@ -251,7 +247,7 @@ func (s *scan) listPolicies() {
 	for table := range s.iterateUserTables() {
 		for _, policy := range table.Policies {
 			s.add("oid", policy.OID, "polname", policy.Name, "polrelid", table.OID, "polcmd", policyCommands[policy.Command],
-				"polpermissive", !policy.Restrictive, "polroles", []catalog.OID{choose(policy.IsOwnerOnly, userRoleOID, 0)},
+				"polpermissive", !policy.Restrictive, "polroles", choose(len(policy.RoleOIDs) > 0, policy.RoleOIDs, []catalog.OID{0}),
 				"polqual", convertEmptyToNull(policy.Using), "polwithcheck", convertEmptyToNull(policy.WithCheck))
 		}
 	}
@@ -270,7 +266,7 @@ func (s *scan) listStatistics() {
 				kinds = append(kinds, "e")
 			}
 			s.add("oid", statistics.OID, "stxrelid", table.OID, "stxname", statistics.Name, "stxnamespace", statistics.SchemaOID,
-				"stxowner", userRoleOID, "stxkeys", toVector(statistics.Columns), "stxstattarget", nil, "stxkind", kinds,
+				"stxowner", table.GetOwner(), "stxkeys", toVector(statistics.Columns), "stxstattarget", nil, "stxkind", kinds,
 				"stxexprs", convertEmptyToNull(strings.Join(statistics.Expressions, ", ")))
 		}
 	}

@@ -69,7 +69,7 @@ func getTypeOID(t *types.Type) catalog.OID { return t.GetCatalogOID() }
 
 func (s *scan) addProcedure(function *catalog.Function, kind rune) {
 	inputTypes := function.GetInputTypes()
-	added := s.add("oid", function.OID, "proname", function.Name, "pronamespace", function.SchemaOID, "proowner", getOwner(function.OID),
+	added := s.add("oid", function.OID, "proname", function.Name, "pronamespace", function.SchemaOID, "proowner", function.GetOwner(),
 		"prolang", catalog.FindOID(languages, function.Language), "procost", function.GetCost(), "prorows", function.GetRowEstimate(),
 		"prokind", kind, "prosecdef", function.SecurityDefiner, "proisstrict", function.Strict, "proretset", function.ReturnsSet,
 		"provolatile", byte(function.Volatility), "proparallel", function.Parallel, "pronargs", len(inputTypes),

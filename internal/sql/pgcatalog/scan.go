@@ -30,7 +30,7 @@ var generators = map[string]func(*scan){
 	"pg_default_acl": (*scan).listDefaultACLs, "pg_range": (*scan).listRanges, "pg_timezone_names": (*scan).listTimeZones,
 	"pg_trigger": (*scan).listTriggers, "pg_type": (*scan).listTypes, "pg_user": (*scan).listUsers,
 
-	"pg_locks": (*scan).listLocks, "pg_stat_activity": (*scan).listSessions,
+	"pg_auth_members": (*scan).listMemberships, "pg_locks": (*scan).listLocks, "pg_stat_activity": (*scan).listSessions,
 
 	"pg_indexes": (*scan).describeIndexes, "pg_matviews": (*scan).describeMaterializedViews,
 	"pg_policies": (*scan).describePolicies, "pg_sequences": (*scan).describeSequences,
@@ -43,6 +43,8 @@ var generators = map[string]func(*scan){
 	"domains": (*scan).listStandardDomains, "attributes": (*scan).listStandardAttributes,
 	"domain_constraints": (*scan).listDomainConstraints, "enabled_roles": (*scan).listEnabledRoles,
 	"table_privileges": (*scan).listTablePrivileges, "role_table_grants": (*scan).listTablePrivileges,
+	"column_privileges": (*scan).listColumnPrivileges, "role_column_grants": (*scan).listColumnPrivileges,
+	"routine_privileges": (*scan).listRoutinePrivileges, "role_routine_grants": (*scan).listRoutinePrivileges,
 	"view_table_usage": (*scan).listViewTableUsage, "view_column_usage": (*scan).listViewColumnUsage,
 	"character_sets": (*scan).listCharacterSets, "collations": (*scan).listStandardCollations,
 	"check_constraints": (*scan).listStandardChecks, "columns": (*scan).listStandardColumns,
@@ -56,6 +58,7 @@ var generators = map[string]func(*scan){
 
 // layout describes the rows of one system relation.
 type layout struct {
+	relationName    string
 	positions       map[string]int
 	locatingColumns []string
 	// blankRow holds the value of each column that a generator omits: zero where PostgreSQL declares the column
@@ -67,7 +70,8 @@ var getLayouts = sync.OnceValue(func() map[catalog.OID]*layout {
 	layouts := map[catalog.OID]*layout{}
 	for _, relation := range catalog.ListSystemRelations() {
 		columns := relation.Columns
-		result := &layout{positions: map[string]int{}, blankRow: make([]types.Datum, len(columns)), locatingColumns: locatingColumns[relation.Name]}
+		result := &layout{relationName: relation.Name, positions: map[string]int{}, blankRow: make([]types.Datum, len(columns)),
+			locatingColumns: locatingColumns[relation.Name]}
 		for position, column := range columns {
 			result.positions[column.Name] = position
 			switch family := column.Type.Family; {

@@ -44,12 +44,14 @@ func (s *scan) setObjectName(target row, columns nameColumns, object catalog.Obj
 }
 
 func (s *scan) acceptsStandardTable(table *catalog.Table) bool {
-	return table.Kind != catalog.KindMaterializedView && s.acceptsTable(tableColumns.schema, tableColumns.name, table)
+	return table.Kind != catalog.KindMaterializedView && s.acceptsTable(tableColumns.schema, tableColumns.name, table) && s.isAccessible(table)
 }
 
 func (s *scan) listStandardSchemas() {
 	for _, schema := range listSchemas(s.Catalog) {
-		s.add("catalog_name", s.Session.GetDatabaseName(), "schema_name", schema.Name, "schema_owner", s.getRoleName(getSchemaOwner(schema)))
+		if s.isAccessible(schema) {
+			s.add("catalog_name", s.Session.GetDatabaseName(), "schema_name", schema.Name, "schema_owner", s.getRoleName(schema.GetOwner()))
+		}
 	}
 }
 
@@ -87,7 +89,8 @@ func (s *scan) listStandardColumns() {
 			isUpdatable = listUpdatableColumns(s.Environment, table)
 		}
 		for i := range table.Columns {
-			if s.accepts("column_name", table.Columns[i].Name) {
+			if s.accepts("column_name", table.Columns[i].Name) &&
+				(s.Catalog.IsOwner(s.Access.RoleOID, table) || s.Catalog.HasColumnPrivilege(s.Access.RoleOID, table, catalog.ACLColumn.GetPrivileges(), table.Columns[i].ID)) {
 				s.addStandardColumn(table, &table.Columns[i], getRelationKind(table) == 'r' || isUpdatable != nil && isUpdatable[i])
 			}
 		}
@@ -128,7 +131,7 @@ func formatInteger(value int64) string { return strconv.FormatInt(value, 10) }
 
 func (s *scan) listStandardSequences() {
 	for sequence := range catalog.IterateObjects[*catalog.Sequence](s.Catalog) {
-		if s.Catalog.IsIdentitySequence(sequence) {
+		if s.Catalog.IsIdentitySequence(sequence) || !s.isAccessible(sequence) {
 			continue
 		}
 		facets := getTypeFacets(sequence.Type)
@@ -166,6 +169,9 @@ func (s *scan) setSpecificName(target row, function *catalog.Function) row {
 
 func (s *scan) listStandardRoutines() {
 	for function := range catalog.IterateObjects[*catalog.Function](s.Catalog) {
+		if !s.isAccessible(function) {
+			continue
+		}
 		added := s.add("routine_type", choose(function.IsProcedure, "PROCEDURE", "FUNCTION"),
 			"routine_body", choose(function.Language == catalog.LanguageSQL, "SQL", "EXTERNAL"), "routine_definition", includeIf(!function.HasStandardBody, function.Body),
 			"external_language", strings.ToUpper(function.Language), "parameter_style", "GENERAL",

@@ -4,11 +4,6 @@ import "github.com/baltra/baltradb/internal/sql/catalog"
 
 var viewColumns = makeNameColumns("view")
 
-func (s *scan) listEnabledRoles() {
-	s.add("role_name", s.Session.GetUserName())
-	s.add("role_name", "pg_database_owner")
-}
-
 // visitViewUsage calls visit for each table, and each column of one, that a view references.
 func (s *scan) visitViewUsage(visit func(view, used *catalog.Table, column *catalog.Column)) {
 	for view := range s.iterateUserTables() {

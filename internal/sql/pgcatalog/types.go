@@ -70,7 +70,7 @@ func (s *scan) addType(t *types.Type, schemaOID catalog.OID) {
 	if !s.accepts("oid", oid) || !s.accepts("typname", name) {
 		return
 	}
-	added := s.add("oid", oid, "typname", name, "typnamespace", schemaOID, "typowner", getOwner(oid), "typlen", t.Length,
+	added := s.add("oid", oid, "typname", name, "typnamespace", schemaOID, "typowner", s.findOwner(oid), "typlen", t.Length,
 		"typbyval", isPassedByValue(t), "typtype", 'b', "typcategory", byte(t.Category), "typispreferred", t.Preferred,
 		"typisdefined", true, "typdelim", ',', "typalign", getAlignment(t), "typstorage", getStorage(t), "typtypmod", -1,
 		"typcollation", getCollationOID(t, ""), "typinput", findTypeFunction(t, "in"), "typoutput", findTypeFunction(t, "out"),

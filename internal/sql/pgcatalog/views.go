@@ -9,7 +9,7 @@ import (
 func (s *scan) describeTables() {
 	for table := range s.iterateTables() {
 		if getRelationKind(table) == 'r' && s.acceptsTable("schemaname", "tablename", table) {
-			s.add("schemaname", s.Catalog.GetSchemaName(table), "tablename", table.Name, "tableowner", s.getRoleName(getOwner(table.OID)),
+			s.add("schemaname", s.Catalog.GetSchemaName(table), "tablename", table.Name, "tableowner", s.getRoleName(table.GetOwner()),
 				"hasindexes", table.HasIndexes(), "hasrules", false, "hastriggers", s.hasTriggers(table), "rowsecurity", table.RowSecurity)
 		}
 	}
@@ -25,7 +25,7 @@ func (s *scan) formatView(view *catalog.Table) any {
 func (s *scan) describeViews() {
 	for view := range s.iterateTables() {
 		if getRelationKind(view) == 'v' && s.acceptsTable("schemaname", "viewname", view) {
-			s.add("schemaname", s.Catalog.GetSchemaName(view), "viewname", view.Name, "viewowner", s.getRoleName(getOwner(view.OID)),
+			s.add("schemaname", s.Catalog.GetSchemaName(view), "viewname", view.Name, "viewowner", s.getRoleName(view.GetOwner()),
 				"definition", s.formatView(view))
 		}
 	}
@@ -34,7 +34,7 @@ func (s *scan) describeViews() {
 func (s *scan) describeMaterializedViews() {
 	for view := range s.iterateUserTables() {
 		if view.Kind == catalog.KindMaterializedView && s.acceptsTable("schemaname", "matviewname", view) {
-			s.add("schemaname", s.Catalog.GetSchemaName(view), "matviewname", view.Name, "matviewowner", s.Session.GetUserName(),
+			s.add("schemaname", s.Catalog.GetSchemaName(view), "matviewname", view.Name, "matviewowner", s.getRoleName(view.GetOwner()),
 				"hasindexes", view.HasIndexes(), "ispopulated", !view.Unpopulated, "definition", s.formatView(view))
 		}
 	}
@@ -65,7 +65,7 @@ func (s *scan) describePolicies() {
 			if s.acceptsTable("schemaname", "tablename", table) {
 				s.add("schemaname", s.Catalog.GetSchemaName(table), "tablename", table.Name, "policyname", policy.Name,
 					"permissive", choose(policy.Restrictive, "RESTRICTIVE", "PERMISSIVE"),
-					"roles", []string{choose(policy.IsOwnerOnly, s.Session.GetUserName(), "public")}, "cmd", strings.ToUpper(policy.Command),
+					"roles", s.listPolicyRoleNames(policy), "cmd", strings.ToUpper(policy.Command),
 					"qual", s.formatRowExpression(table, policy.Using), "with_check", s.formatRowExpression(table, policy.WithCheck))
 			}
 		}
@@ -80,10 +80,10 @@ func (s *scan) describeSequences() {
 		}
 		state, err := s.Txn.GetSequence(s.StatementContext, sequence.ID)
 		s.err = err
-		s.add("schemaname", schemaName, "sequencename", sequence.Name, "sequenceowner", s.Session.GetUserName(),
+		s.add("schemaname", schemaName, "sequencename", sequence.Name, "sequenceowner", s.getRoleName(sequence.GetOwner()),
 			"data_type", sequence.Type.OID, "start_value", sequence.Start, "min_value", sequence.Minimum, "max_value", sequence.Maximum,
 			"increment_by", sequence.Increment, "cycle", sequence.Cycle, "cache_size", sequence.Cache,
-			"last_value", choose[any](state.IsCalled, state.LastValue, nil))
+			"last_value", choose[any](state.IsCalled && s.CheckPrivilege(sequence, catalog.PrivilegeSelect|catalog.PrivilegeUsage) == nil, state.LastValue, nil))
 	}
 }
 

@@ -16,11 +16,16 @@ type MutationBase struct {
 	Outputs []ColumnID
 	// ViewChecks must hold for a new row, once that is in Outputs.
 	ViewChecks []ViewCheck
+	// PolicyChecks is not empty if the statement inserts or updates rows under row-level security.
+	PolicyChecks []PolicyCheck
 }
 
 func (n *MutationBase) listCheckConditions() []*Expr {
 	var conditions []*Expr
 	for _, check := range n.ViewChecks {
+		conditions = append(conditions, check.Condition)
+	}
+	for _, check := range n.PolicyChecks {
 		conditions = append(conditions, check.Condition)
 	}
 	return conditions

@@ -37,7 +37,7 @@ func (s *Statement) FindKeyUpdate() (*Modify, *Scan) {
 	}
 	update, isModify := root.(*Modify)
 	if !isModify || update.Command != "Update" || len(update.Target.Triggers) > 0 || update.Target.CallsUserFunctions ||
-		s.LocksRows || s.CallsUserFunctions || len(s.Writers) > 0 || s.Explain != nil {
+		len(update.PolicyChecks) > 0 || s.LocksRows || s.CallsUserFunctions || len(s.Writers) > 0 || s.Explain != nil {
 		return nil, nil
 	}
 	scan, isScan := update.Input.(*Scan)

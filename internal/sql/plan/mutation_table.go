@@ -44,6 +44,8 @@ type Default struct {
 	// Sequence is set if Expression is only nextval of it, converted by Cast, so that values can be allocated in batches.
 	Sequence *catalog.Sequence
 	Cast     builtins.Cast
+	// IsIdentity is set if Sequence belongs to an identity column, and so needs no privilege.
+	IsIdentity bool
 }
 
 // Trigger is a bound trigger.

@@ -10,12 +10,15 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // Options holds every input of compilation other than the syntax tree.
 type Options struct {
 	Catalog    *catalog.Catalog
 	SearchPath catalog.SearchPath
+	// Access selects the privileges and policies. It must be set for a client's statement.
+	Access catalog.Access
 	// Meter, if set, is stepped during compilation. It does not affect the result.
 	Meter *admission.Meter
 	// Text is the parsed text. It is optional, and converts the byte offsets of errors to character positions.
@@ -50,7 +53,7 @@ type Options struct {
 func (o Options) ForStoredText() Options {
 	return Options{
 		Catalog: o.Catalog, SearchPath: catalog.StoredSearchPath, Meter: o.Meter, ForbidParameters: true, IsStoredText: true,
-		LookupSystemFunctions: o.LookupSystemFunctions, Format1Dependencies: o.Format1Dependencies,
+		LookupSystemFunctions: o.LookupSystemFunctions, Format1Dependencies: o.Format1Dependencies, Access: o.Access,
 	}
 }
 
@@ -98,6 +101,8 @@ type Binding struct {
 	LockedTables []*catalog.Table
 	// CallsUserFunctions is set if there is a call of a user-defined function.
 	CallsUserFunctions bool
+	// HasPolicies is set if row-level security applies to one of Tables.
+	HasPolicies bool
 	// CanWrite is set if Query.CanWrite is at any level.
 	CanWrite bool
 	// Volatility is the highest of the functions that are called.
@@ -110,6 +115,8 @@ type Binding struct {
 // value.
 type Statement struct {
 	Binding
+	// AccessError is set if Options.Access lacks a privilege. The statement can then be described, but not executed.
+	AccessError *sqlstate.Error
 	// Columns describes the result rows.
 	Columns []Column
 	// ReturnsRows is false for a data-modifying statement without RETURNING.

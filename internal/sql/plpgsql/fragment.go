@@ -38,6 +38,7 @@ type query struct {
 
 	catalogHash catalog.Hash
 	searchPath  catalog.SearchPath
+	access      catalog.Access
 	resultTypes []*types.Type
 	// recordSlots are the variables that the plan reads and whose type can change.
 	recordSlots []int
@@ -148,8 +149,8 @@ func (f *frame) getPlan(source *fragment, resultTypes ...*types.Type) (*query, e
 		return nil, err
 	}
 	cached := source.cached.Load()
-	if cached != nil && cached.catalogHash == f.environment.Catalog.GetHash() && slices.Equal(cached.searchPath, f.environment.SearchPath) &&
-		slices.EqualFunc(cached.resultTypes, resultTypes, isSameType) &&
+	if cached != nil && cached.catalogHash == f.environment.Catalog.GetHash() && cached.searchPath.Equal(f.environment.SearchPath) &&
+		cached.access == f.environment.Access && slices.EqualFunc(cached.resultTypes, resultTypes, isSameType) &&
 		!slices.ContainsFunc(cached.recordSlots, func(slot int) bool { return !isSameType(cached.ParameterTypes[slot], f.getType(slot)) }) {
 		return cached, nil
 	}
@@ -227,7 +228,7 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 	if err != nil {
 		return nil, err
 	}
-	planned.searchPath = slices.Clone(sessionPath)
+	planned.searchPath, planned.access = sessionPath, options.Access
 	planned.arraySlots, planned.retainedArraySlots = listArraySlots(planned.Statement)
 	for slot, parameterType := range planned.ParameterTypes {
 		if parameterType != nil && parameterType.Family == types.FamilyRecord {

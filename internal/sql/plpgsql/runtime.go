@@ -166,6 +166,9 @@ func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Cal
 	if err != nil {
 		return nil, err
 	}
+	if err := environment.CheckPrivilege(function, catalog.PrivilegeExecute); err != nil {
+		return nil, err
+	}
 	if function.ReturnType.Is(types.Trigger) {
 		return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "trigger functions can only be called as triggers")
 	}
@@ -265,6 +268,9 @@ func (r *Runtime) loadProgram(key string, function *catalog.Function, makeSignat
 func (r *Runtime) runFunction(environment *exec.Environment, function *catalog.Function, key string,
 	makeSignature func() signature, initialize func(*frame) error) (*frame, error) {
 	environment.CatalogObserver.ReadFunction(function.OID)
+	if function.SecurityDefiner {
+		defer environment.SwitchToOwner(function)()
+	}
 	previousSettings, err := r.applySettings(environment.Session, function.Settings)
 	if err != nil {
 		return nil, err

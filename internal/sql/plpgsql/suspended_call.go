@@ -32,9 +32,12 @@ func (c *suspendedCall) startQuery(f *frame, planned *query) error {
 	return nil
 }
 
-// ReadRow resumes the function under its SET clauses.
+// ReadRow resumes the function under its role and its SET clauses.
 func (c *suspendedCall) ReadRow(row []types.Datum) (hasRow bool, err error) {
 	f, r := c.frame, c.frame.runtime
+	if f.program.function.SecurityDefiner {
+		defer f.environment.SwitchToOwner(f.program.function)()
+	}
 	previousSettings, err := r.applySettings(f.environment.Session, f.program.function.Settings)
 	if err != nil {
 		return false, err

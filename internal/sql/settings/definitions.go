@@ -23,6 +23,14 @@ type definition struct {
 // TransactionReadOnly names the parameter whose value belongs to the transaction, and is not stored in Values.
 const TransactionReadOnly = "transaction_read_only"
 
+// The parameters that name a session's roles. SessionAuthorization is not stored in Values.
+const (
+	Role                 = "role"
+	SessionAuthorization = "session_authorization"
+	// NoRole is the value of Role without SET ROLE.
+	NoRole = "none"
+)
+
 var messageLevels = []string{"debug5", "debug4", "debug3", "debug2", "debug1", "log", "notice", "warning", "error"}
 
 var reportedNames = []string{
@@ -35,6 +43,7 @@ var definitions = []definition{
 	// Parameters that change behavior.
 	{"check_function_bodies", "on", assignBoolean},
 	{"client_min_messages", "notice", assignMessageLevel},
+	{"createrole_self_grant", "", assignList("set", "inherit")},
 	{"default_transaction_read_only", "off", assignReadOnlyDefault},
 	{"default_text_search_config", "pg_catalog.english", assignTextSearchConfiguration},
 	{"extra_float_digits", "1", assignFloatDigits},
@@ -47,6 +56,8 @@ var definitions = []definition{
 	{"pg_trgm.word_similarity_threshold", "0.6", assignReal(1)},
 	{"plpgsql.check_asserts", "on", assignBoolean},
 	{"restrict_nonsystem_relation_kind", "", assignList("view", "foreign-table")},
+	{Role, NoRole, assignRole},
+	{"row_security", "on", assignRowSecurity},
 	{"search_path", `"$user", public`, assignSearchPath},
 	{"statement_timeout", "0", assignTimeout(func(v *Values) *time.Duration { return &v.StatementTimeout })},
 	{"TimeZone", "UTC", assignTimeZone},
@@ -70,7 +81,6 @@ var definitions = []definition{
 	{"plpgsql.print_strict_params", "off", restrict(assignBoolean, "off")},
 	{"plpgsql.variable_conflict", "error", restrict(assignEnum("error", "use_variable", "use_column"), "error")},
 	{"quote_all_identifiers", "off", restrict(assignBoolean, "off")},
-	{"role", "none", restrict(assignText, "none")},
 	{"session_replication_role", "origin", restrict(assignEnum("origin", "replica", "local"), "origin")},
 	{"standard_conforming_strings", "on", restrict(assignBoolean, "on")},
 	{"transaction_isolation", "serializable", assignIsolation},
@@ -101,13 +111,13 @@ var definitions = []definition{
 	{"escape_string_warning", "on", assignBoolean},
 	{"from_collapse_limit", "8", assignInteger(unitless, 1, math.MaxInt32)},
 	{"jit", "off", assignBoolean},
+	{"jit_optimize_above_cost", "500000", assignText},
 	{"join_collapse_limit", "8", assignInteger(unitless, 1, math.MaxInt32)},
 	{"maintenance_work_mem", "64MB", assignInteger(kilobytes, 64, math.MaxInt32)},
 	{"max_parallel_maintenance_workers", "0", assignInteger(unitless, 0, 1024)},
 	{"max_parallel_workers_per_gather", "0", assignInteger(unitless, 0, 1024)},
 	{"plan_cache_mode", "auto", assignEnum("auto", "force_generic_plan", "force_custom_plan")},
 	{"random_page_cost", "4", assignReal(math.MaxFloat64)},
-	{"row_security", "on", assignBoolean},
 	{"seq_page_cost", "1", assignReal(math.MaxFloat64)},
 	{"synchronize_seqscans", "on", assignBoolean},
 	{"synchronous_commit", "on", assignSwitch("local", "remote_write", "remote_apply")},
@@ -152,6 +162,17 @@ func indexDefinitions() map[string]*definition {
 func assignReadOnlyDefault(values *Values, name, text string) (string, error) {
 	text, err := assignBoolean(values, name, text)
 	values.IsReadOnlyByDefault = text == "on"
+	return text, err
+}
+
+func assignRole(values *Values, _, text string) (string, error) {
+	values.RoleName = strings.Clone(text)
+	return text, nil
+}
+
+func assignRowSecurity(values *Values, name, text string) (string, error) {
+	text, err := assignBoolean(values, name, text)
+	values.RejectsPolicies = text == "off"
 	return text, err
 }
 

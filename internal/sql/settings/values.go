@@ -34,6 +34,10 @@ type Values struct {
 	StatementTimeout, LockTimeout, IdleInTransactionTimeout, IdleSessionTimeout time.Duration
 
 	IsReadOnlyByDefault bool
+	// RoleName is the parameter Role. The session resolves and authorizes it in each version of its catalog.
+	RoleName string
+	// RejectsPolicies is set while row_security is off.
+	RejectsPolicies bool
 	// minMessageLevel indexes messageLevels.
 	minMessageLevel int
 

@@ -10,6 +10,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+// dropCreatedRoles takes effect after the last test, because PostgreSQL's roles belong to the whole server.
+const dropCreatedRoles = `DO $$ BEGIN
+	EXECUTE coalesce('DROP ROLE ' || string_agg(DISTINCT roleid::regrole::text, ', '), '') FROM pg_auth_members
+	WHERE member = 'sqltest'::regrole AND NOT EXISTS (SELECT FROM pg_database WHERE datdba = member);
+EXCEPTION WHEN undefined_object OR internal_error THEN END $$`
+
 // CreatePostgresDatabase creates a database whose owner is not a superuser, and drops it after the test.
 func CreatePostgresDatabase(t testing.TB, superuserURL string) *pgconn.Config {
 	require.NotEmpty(t, superuserURL, "an empty URL would connect to the default server")
@@ -20,10 +26,11 @@ func CreatePostgresDatabase(t testing.TB, superuserURL string) *pgconn.Config {
 	name := "sqltest_" + strings.ToLower(rand.Text())
 	t.Cleanup(func() {
 		require.NoError(t, admin.Exec(context.Background(), "DROP DATABASE IF EXISTS "+name+" WITH (FORCE)").Close())
+		require.NoError(t, admin.Exec(context.Background(), dropCreatedRoles).Close())
 		require.NoError(t, admin.Close(context.Background()))
 	})
 	for _, statement := range []string{
-		"DO $$ BEGIN CREATE ROLE sqltest LOGIN PASSWORD 'sqltest'; EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$",
+		"DO $$ BEGIN CREATE ROLE sqltest CREATEROLE LOGIN PASSWORD 'sqltest'; EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$",
 		"CREATE DATABASE " + name + " OWNER sqltest TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'",
 		"ALTER DATABASE " + name + " SET timezone = 'UTC'",
 		"ALTER DATABASE " + name + " SET default_transaction_isolation = 'serializable'",

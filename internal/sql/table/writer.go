@@ -24,11 +24,11 @@ type WriterOptions struct {
 // Writer writes rows with their index entries, and enforces uniqueness as conditions of the transaction, without
 // reading. It checks no other constraint, and it is not safe for concurrent use.
 type Writer struct {
-	options  WriterOptions // Immutable, because a pending condition's error reads it after the writer is reused.
-	settings *types.Settings
-	meter    *admission.Meter
-	primary  *IndexEncoder
-	indexes  []*IndexEncoder // The secondary indexes that have entries.
+	options WriterOptions // Immutable, because a pending condition's error reads it after the writer is reused.
+	viewer  Viewer
+	meter   *admission.Meter
+	primary *IndexEncoder
+	indexes []*IndexEncoder // The secondary indexes that have entries.
 	// evaluatedIndexes have no entries, but expressions whose errors reject a row.
 	evaluatedIndexes []*IndexEncoder
 
@@ -43,7 +43,7 @@ func NewWriter(options WriterOptions) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	writer := &Writer{options: options, settings: options.Settings, primary: primary}
+	writer := &Writer{options: options, viewer: options.Viewer, primary: primary}
 	for _, index := range definition.Indexes {
 		if !index.IsStored() && !index.HasExpressions() {
 			continue
@@ -61,9 +61,9 @@ func NewWriter(options WriterOptions) (*Writer, error) {
 	return writer, nil
 }
 
-// SetSession replaces the settings that format the errors of later writes, and the meter, which inverted indexes require.
-func (w *Writer) SetSession(settings *types.Settings, meter *admission.Meter) {
-	w.settings, w.meter = settings, meter
+// SetSession replaces the recipient of the errors of later writes, and the meter, which inverted indexes require.
+func (w *Writer) SetSession(viewer Viewer, meter *admission.Meter) {
+	w.viewer, w.meter = viewer, meter
 }
 
 // GetEncoder returns the encoder of one of the table's stored indexes.
@@ -124,7 +124,7 @@ func (w *Writer) InsertIndexEntry(ctx context.Context, txn kv.Writer, encoder *I
 
 // insertEntry writes the entry of the row that encoder encoded last.
 func (w *Writer) insertEntry(ctx context.Context, txn kv.Writer, encoder *IndexEncoder, key, value []byte, verifiedIndexes ...*catalog.Index) error {
-	index, settings := encoder.Index, w.settings
+	index, viewer := encoder.Index, w.viewer
 	if len(index.Keys) == 0 || !IsCompleteKey(index, encoder.values) || slices.Contains(verifiedIndexes, index) {
 		return txn.Create(key, value)
 	}
@@ -132,15 +132,15 @@ func (w *Writer) insertEntry(ctx context.Context, txn kv.Writer, encoder *IndexE
 	// saves an allocation.
 	if len(encoder.values) == 1 {
 		keyValue := encoder.values[0]
-		return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(settings, index, keyValue) })
+		return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(viewer, index, keyValue) })
 	}
 	keyValues := slices.Clone(encoder.values)
-	return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(settings, index, keyValues...) })
+	return txn.Insert(ctx, key, value, func() error { return w.newDuplicateError(viewer, index, keyValues...) })
 }
 
-func (w *Writer) newDuplicateError(settings *types.Settings, index *catalog.Index, values ...types.Datum) error {
+func (w *Writer) newDuplicateError(viewer Viewer, index *catalog.Index, values ...types.Datum) error {
 	reporter := w.options.Reporter
-	reporter.Settings = settings
+	reporter.Viewer = viewer
 	if w.options.IsBuildingIndexes {
 		return reporter.NewIndexBuildViolation(index, values)
 	}

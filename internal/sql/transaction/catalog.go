@@ -25,7 +25,7 @@ const definitionFlag catalog.OID = 1 << 31
 // catalogReads lists the objects that the transaction has used. It implements exec.CatalogObserver.
 //
 // Relations, sequences, functions and types are tracked one by one, and a schema through its members. holdUnder takes every
-// extension as used, so a path that reaches one needs no hook.
+// extension and role as used, so a path that reaches one needs no hook.
 type catalogReads struct {
 	oids    []catalog.OID
 	storage *storageTxn
@@ -135,7 +135,11 @@ func isAffected(used []catalog.OID, before, after *catalog.Catalog, old catalog.
 func isAffectedBySchema(used []catalog.OID, before, after *catalog.Catalog, old *catalog.Schema) bool {
 	// The members of a dropped schema have changes of their own.
 	current := after.GetSchema(old.OID)
-	if current == nil || current.Name == old.Name && current.HasPrivilege(catalog.PrivilegeUsage) == old.HasPrivilege(catalog.PrivilegeUsage) {
+	changesUsage := func(role *catalog.Role) bool {
+		return role.OID >= catalog.UserRoleOID &&
+			before.HasPrivilege(role.OID, old, catalog.PrivilegeUsage) != before.HasPrivilege(role.OID, current, catalog.PrivilegeUsage)
+	}
+	if current == nil || current.Name == old.Name && !slices.ContainsFunc(before.ListRoles(), changesUsage) {
 		return false
 	}
 	for member := range catalog.IterateObjects[catalog.Object](before) {

@@ -26,6 +26,9 @@ type SessionState struct {
 	// The end of the transaction replaces current by committed.
 	current, committed stateVersion
 	applied            appliedState
+	// loginRoleOID is 0 for the database's owner.
+	loginRoleOID catalog.OID
+	role         resolvedRole
 }
 
 // stateVersion is the part of a session that outlives a transaction if that commits. It is immutable.
@@ -38,13 +41,15 @@ type stateVersion struct {
 	hasSchemaChange bool
 	// excludesCatalogReaders is set while the transaction holds the whole catalog as a kv.RecordLock.
 	excludesCatalogReaders bool
+	// definerOID is the argument of SwapDefiner.
+	definerOID catalog.OID
 }
 
 // appliedState is what the execution environment reflects.
 type appliedState struct {
 	state  stateVersion
 	schema *schema.Snapshot
-	// searchPathKey identifies environment.SearchPath.
+	// searchPathKey identifies environment.SearchPath and environment.Access.
 	searchPathKey string
 }
 
@@ -86,7 +91,7 @@ func (r *Runner) SetReadOnly(isReadOnly bool) error {
 	return nil
 }
 
-// GetSearchPathKey returns a string that identifies the environment's search path.
+// GetSearchPathKey returns a string that identifies the environment's search path and role.
 func (s *SessionState) GetSearchPathKey() string { return s.applied.searchPathKey }
 
 // applyState derives the execution environment from current and schema.
@@ -115,6 +120,8 @@ func (s *SessionState) applyState() {
 	default:
 		environment.Catalog = s.schema.Catalog
 	}
+	environment.Identity = s
+	s.applyAccess()
 	s.applied = appliedState{s.current, s.schema, s.applySearchPath()}
 }
 
@@ -122,15 +129,20 @@ func (s *SessionState) applyState() {
 func (s *SessionState) applySearchPath() (key string) {
 	const userSchema = "$user"
 	path, key := s.current.settings.SearchPath, s.current.settings.SearchPathText
-	if index := slices.Index(path, userSchema); index >= 0 && s.environment.Catalog.FindSchema(s.database.Name) != nil {
+	access := s.environment.Access
+	userName := catalog.RoleNames{Catalog: s.environment.Catalog, DatabaseName: s.database.Name}.GetName(access.RoleOID)
+	if index := slices.Index(path, userSchema); index >= 0 && s.environment.Catalog.FindSchema(userName) != nil {
 		path = slices.Clone(path)
-		path[index] = s.database.Name
+		path[index] = userName
 		key = "\x00" + strings.Join(path, "\x00")
 	} else if index >= 0 {
 		path = slices.Concat(path[:index], path[index+1:])
 	}
-	s.environment.SearchPath = path
-	return key
+	s.environment.SearchPath = catalog.SearchPath{Schemas: path, RoleOID: access.RoleOID}
+	if access.RoleOID == catalog.RevokedRoleOID {
+		s.environment.SearchPath.RoleOID = 0 // So that its statements fail for lack of a privilege, and not of a name.
+	}
+	return addAccessToKey(key, access)
 }
 
 // commitChanges makes the transaction's settings and temporary objects the session's.

@@ -1,0 +1,77 @@
+package transaction
+
+import (
+	"cmp"
+	"strconv"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/settings"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// resolvedRole is the result of the last lookup of the parameter role.
+type resolvedRole struct {
+	name        string
+	catalogHash catalog.Hash
+	oid         catalog.OID
+}
+
+// GetSessionRole implements exec.Identity.
+func (s *SessionState) GetSessionRole() catalog.OID {
+	return cmp.Or(s.loginRoleOID, catalog.UserRoleOID)
+}
+
+// SetSessionRole precedes the first statement of a login other than the owner's.
+func (s *SessionState) SetSessionRole(roleOID catalog.OID) {
+	s.loginRoleOID, s.applied = roleOID, appliedState{}
+	s.applyState()
+}
+
+// SwapDefiner implements exec.Identity.
+func (s *SessionState) SwapDefiner(roleOID catalog.OID) (previous catalog.OID) {
+	previous, s.current.definerOID = s.current.definerOID, roleOID
+	s.applied.state.definerOID = roleOID
+	if s.applyAccess() {
+		s.applied.searchPathKey = s.applySearchPath()
+	}
+	return previous
+}
+
+// HasDefiner reports whether SwapDefiner overrides the session's role.
+func (s *SessionState) HasDefiner() bool { return s.current.definerOID != 0 }
+
+// ResolveSettableRole returns the role that SET ROLE name selects.
+func (s *SessionState) ResolveSettableRole(name string) (catalog.OID, error) {
+	role := catalog.RoleNames{Catalog: s.environment.Catalog, DatabaseName: s.database.Name}.FindRole(name)
+	if role == nil {
+		return catalog.RevokedRoleOID, sqlstate.Errorf(sqlstate.InvalidParameterValue, `role "%s" does not exist`, name)
+	} else if !s.environment.Catalog.IsMember(s.GetSessionRole(), role.OID, catalog.OptionSet) {
+		return catalog.RevokedRoleOID, sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set role "%s"`, name)
+	}
+	return role.OID, nil
+}
+
+// applyAccess derives environment.Access, and reports whether it has changed. SET ROLE trusts the session's catalog, so the role is
+// authorized again in each later one: storage verifies the catalog of every statement that the role then runs.
+func (s *SessionState) applyAccess() bool {
+	environment, values, roleOID := s.environment, s.current.settings, s.GetSessionRole()
+	if values.RoleName != settings.NoRole {
+		if hash := environment.Catalog.GetHash(); s.role.name != values.RoleName || s.role.catalogHash != hash {
+			oid, _ := s.ResolveSettableRole(values.RoleName)
+			s.role = resolvedRole{values.RoleName, hash, oid}
+		}
+		roleOID = s.role.oid
+	}
+	previous := environment.Access
+	environment.Access = catalog.Access{RoleOID: cmp.Or(s.current.definerOID, roleOID), RejectsPolicies: values.RejectsPolicies}
+	return environment.Access != previous
+}
+
+// addAccessToKey returns a key that differs for each value of access.
+func addAccessToKey(searchPathKey string, access catalog.Access) string {
+	if access == (catalog.Access{RoleOID: catalog.UserRoleOID}) {
+		return searchPathKey
+	}
+	suffix := strconv.AppendBool(strconv.AppendUint(make([]byte, 0, 16), uint64(access.RoleOID), 10), access.RejectsPolicies)
+	return searchPathKey + "\xff" + string(suffix)
+}
