@@ -46,7 +46,12 @@ type Budget struct {
 	RUPerSecond    int64
 	BurstRU        int64
 	MaxStorageSize int64 // In bytes.
+	// Cheap statements may exceed RUPerSecond up to MaxRUPerSecond, by AutoscaleRUPerDay per AutoscaleWindow. Zero turns that off.
+	MaxRUPerSecond, AutoscaleRUPerDay int64
 }
 
 // DefaultBudget applies where the creator of a database sets none.
 var DefaultBudget = Budget{RUPerSecond: 1000, BurstRU: 100_000, MaxStorageSize: 1 << 30}
+
+// The autoscaling limits that a new cluster adds to DefaultBudget.
+const DefaultMaxRUPerSecond, DefaultAutoscaleRUPerDay = 200_000, 500_000_000

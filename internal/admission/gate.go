@@ -33,6 +33,8 @@ const (
 	minGatedCost, maxGatedCost, maxServiceLag = RequestUnit / 2, Cost(time.Millisecond), Cost(2 * time.Millisecond)
 	// sheddingCost is what a statement takes on a query node even if it is shed. It does not count, because shedding cheap statements frees nothing.
 	sheddingCost = 2 * RequestUnit
+	// The service of a tenant at LevelAutoscaled counts autoscaledWeight times, so that it gets little beyond the spare capacity.
+	autoscaledWeight = 16
 	// maxTenantsPerSlot is the queue for a slot from which a tenant that waits in it may start nothing more.
 	maxTenantsPerSlot = int(maxQueueTime / 2 / TimeSlice)
 )
@@ -75,12 +77,27 @@ type gate struct {
 // gateState is the gate's part of a Share.
 type gateState struct {
 	// extraWeight is how many further statements the next one counts as.
-	extraWeight atomic.Int32
+	extraWeight  atomic.Int32
+	isAutoscaled atomic.Bool
 	// endedCost is the cost of the admitted statements that service does not include yet. gate.mutex guards the rest.
 	endedCost atomic.Int64
 	service   Cost
 	waiters   []gateWaiter
 	isListed  bool
+}
+
+// SetAutoscaled says whether the tenant is at LevelAutoscaled.
+func (s *Share) SetAutoscaled(isAutoscaled bool) {
+	if s.gate.isAutoscaled.Load() != isAutoscaled {
+		s.gate.isAutoscaled.Store(isAutoscaled)
+	}
+}
+
+func (s *gateState) weighCost(cost Cost) Cost {
+	if s.isAutoscaled.Load() {
+		return cost * autoscaledWeight
+	}
+	return cost
 }
 
 // gateQueue is a heap with the least service first.
@@ -178,7 +195,7 @@ func (g *gate) withdraw(share *Share, work GatedWork) bool {
 }
 
 func (g *gate) listLocked(state *gateState) {
-	service := max(state.service, g.virtualService-maxServiceLag) + Cost(state.endedCost.Swap(0))
+	service := max(state.service, g.virtualService-maxServiceLag) + state.weighCost(Cost(state.endedCost.Swap(0)))
 	state.service, state.isListed = min(service, g.virtualService+maxServiceLag), true
 	heap.Push(&g.waiting, state)
 }
@@ -220,7 +237,7 @@ func (g *gate) dispatchRound(count int, now time.Duration) (isClosed bool) {
 		}
 		state.releaseFirst(false)
 		g.virtualService, count, isClosed = max(g.virtualService, state.service), count-1-int(state.extraWeight.Load()), true
-		state.service += minGatedCost
+		state.service += state.weighCost(minGatedCost)
 		if len(state.waiters) > 0 {
 			g.listLocked(state)
 		}

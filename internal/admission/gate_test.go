@@ -64,6 +64,16 @@ func TestGateSharesCostAndServesLightTenantsFirst(t *testing.T) {
 	require.False(t, g.isClosed.Load())
 }
 
+func TestGateServesAutoscaledTenantsLast(t *testing.T) {
+	var g gateTest
+	var viral Share
+	viral.SetAutoscaled(true)
+	g.addStatements(&viral, "viral", 1000)
+	g.addStatements(new(Share), "steady", 1000)
+	served := slices.DeleteFunc(g.dispatch(10*(autoscaledWeight+1)), func(name string) bool { return name != "viral" })
+	require.InDelta(t, 10, len(served), 1)
+}
+
 func TestLaggingTenantsBypassGateOncePerRound(t *testing.T) {
 	var g gateTest
 	g.addStatements(new(Share), "heavy", 1000)

@@ -53,6 +53,7 @@ func (m *Meter) waitAtGate() error {
 			return err
 		}
 	}
+	m.share.SetAutoscaled(m.statement.classifier.hasLevel(LevelAutoscaled))
 	if s.gate.enqueue(m.share, m, deadline) {
 		if err := m.awaitGrant(func() bool { return s.gate.withdraw(m.share, m) }); err != nil {
 			return err

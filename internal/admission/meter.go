@@ -38,6 +38,7 @@ type Meter struct {
 	memory    *MemoryAccount
 	reporter  Reporter
 	commit    commitState
+	statement classifiedStatement
 	ctx       context.Context // Step is called from loops that have no context.
 
 	remainingSteps int
@@ -92,7 +93,7 @@ func (m *Meter) Start(ctx context.Context) {
 
 // StepStatement accounts for the start of one statement of a pipeline or a script.
 func (m *Meter) StepStatement() error {
-	m.waits = waitCounts{}
+	m.waits, m.statement.hasRun = waitCounts{}, true
 	return m.Step(stepsPerStatement)
 }
 

@@ -90,6 +90,8 @@ func codeHeader(c *coder, header *kv.Header) {
 	codeBool(c, 11, &header.IsDeleteProtected)
 	codeInteger(c, 12, &header.FirstIncarnation)
 	codeInteger(c, 13, &header.RecoveryVersion)
+	codeInteger(c, 14, &header.Budget.MaxRUPerSecond)
+	codeInteger(c, 15, &header.Budget.AutoscaleRUPerDay)
 	codeUnknownFields(c, &header.UnknownFields)
 }
 

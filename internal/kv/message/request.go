@@ -214,11 +214,13 @@ type Request struct {
 	LockTimeout time.Duration
 	// Cost is work done elsewhere, which home charges to the bucket.
 	Cost admission.Cost
+	// ExpensiveCost is the argument of admission.Limiter.MarkExpensive.
+	ExpensiveCost admission.Cost
 	// CommitID is the commit attempt that the request belongs to or asks about, or zero.
 	CommitID CommitID
 	// IgnoredIntents are commits known not to be visible at Snapshot.
 	IgnoredIntents []CommitID
-	// Stage and StatementCost are the arguments of admission.Bucket.Admit.
+	// Stage and StatementCost are the arguments of admission.Limiter.Admit.
 	Stage         admission.Stage
 	StatementCost admission.Cost
 	// RefusedCount is the number of statements that the query node has refused by itself, for the database's usage.
@@ -239,6 +241,7 @@ func (r *Request) codeFields(c *coder) {
 	codeInteger(c, 11, &r.StatementCost)
 	codeInteger(c, 12, &r.RefusedCount)
 	codeOptionalRecord(c, 13, &r.Locker, codeLocker)
+	codeInteger(c, 14, &r.ExpensiveCost)
 }
 
 // GetType returns the type of the body.

@@ -111,6 +111,8 @@ type Response struct {
 	StorageBytes, MaxStorageSize int64
 	// IsOverWriteVolume accompanies them, and is set while home refuses writes other than deletions.
 	IsOverWriteVolume bool
+	// BudgetLevel accompanies them too.
+	BudgetLevel admission.BudgetLevel
 	// Token is the next Locker.Token, or zero if home has declined optional locks.
 	Token uint64
 	// ContendedIndexes accompanies Token. Blocks defer their patches of these to the commit.
@@ -179,6 +181,7 @@ func (r *Response) codeFields(c *coder) {
 	codeInteger(c, 21, &r.VoterCount)
 	codeBool(c, 22, &r.NeedsUpload)
 	codeRecords(c, 23, &r.StreamUpdates, codeStreamUpdate)
+	codeInteger(c, 24, &r.BudgetLevel)
 }
 
 func (d *Details) codeFields(c *coder) {

@@ -22,7 +22,7 @@ func AppendTaggedHeader(buffer []byte, header kv.Header) []byte {
 
 // AppendHeader appends the positional encoding, which every cluster version reads, unless that would drop a field of header.
 func AppendHeader(buffer []byte, header kv.Header) []byte {
-	if len(header.UnknownFields) > 0 {
+	if len(header.UnknownFields) > 0 || header.Budget.MaxRUPerSecond != 0 || header.Budget.AutoscaleRUPerDay != 0 {
 		return AppendTaggedHeader(buffer, header)
 	}
 	buffer = codec.AppendUint(codec.AppendUint(buffer, header.Incarnation), header.SchemaVersion)

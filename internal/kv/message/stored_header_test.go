@@ -22,6 +22,7 @@ func TestEveryHeaderFieldSurvivesBothStoredEncodings(t *testing.T) {
 			require.NoError(t, decoder.Err())
 		}
 	}
+	current.Budget.MaxRUPerSecond, current.Budget.AutoscaleRUPerDay = 0, 0
 	require.Equal(t, current, readPositionalHeader(new(codec.NewDecoder(AppendHeader(nil, current)))))
 	encoded := AppendTaggedHeader(nil, later)
 	for length := range len(encoded) {

@@ -1,0 +1,177 @@
+package admission
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// A statement of up to MaxCheapCost is cheap, and one from MinExpensiveCost on is not. One in between is an outlier, which
+	// counts as cheap within an allowance: cold code and garbage collections make some of any text.
+	MaxCheapCost, MinExpensiveCost = 50 * RequestUnit, ReportThreshold
+	// The allowance is maxOutlierDeficit, and is refilled by the cost of cheap statements over outlierDivisor.
+	maxOutlierDeficit, outlierDivisor = 3 * MinExpensiveCost, 20
+	// A shape is expected to be expensive from minExpensiveCount such executions in a row on. All are once maxShapeCount shapes have had one.
+	minExpensiveCount, maxShapeCount = 2, 32
+	maxUnreportedExpensiveCost       = 5 * MinExpensiveCost
+	maxShapeLength                   = 1 << 10
+)
+
+// Classifier separates the expensive statements of one database on one query node from the cheap ones. A statement's cost is
+// known only after it has run, so at LevelOnlyCheap it also learns which texts to refuse. It is safe for concurrent use.
+type Classifier struct {
+	level                          atomic.Uint32
+	unreportedCost, outlierDeficit atomic.Int64
+
+	mutex sync.Mutex
+	// expensiveCounts holds, by shape, the expensive statements that have started since the level became LevelOnlyCheap.
+	expensiveCounts map[uint64]int
+}
+
+// SetLevel follows a reply of home.
+func (c *Classifier) SetLevel(level BudgetLevel) {
+	if c.level.Load() == uint32(level) {
+		return
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.level.Store(uint32(level))
+	if level&LevelOnlyCheap == 0 {
+		c.expensiveCounts = nil
+	}
+}
+
+func (c *Classifier) hasLevel(flag BudgetLevel) bool {
+	return c != nil && BudgetLevel(c.level.Load())&flag != 0
+}
+
+// AddExpensiveCost adds an argument for Limiter.MarkExpensive.
+func (c *Classifier) AddExpensiveCost(cost Cost) { c.unreportedCost.Add(int64(cost)) }
+
+// ShouldReport reports whether the next statement must not start before home has the result of TakeExpensiveCost.
+func (c *Classifier) ShouldReport() bool {
+	return Cost(c.unreportedCost.Load()) >= maxUnreportedExpensiveCost && c.hasLevel(LevelElastic)
+}
+
+// TakeExpensiveCost returns what has been added since the last call.
+func (c *Classifier) TakeExpensiveCost() Cost {
+	if c.unreportedCost.Load() == 0 {
+		return 0
+	}
+	return Cost(c.unreportedCost.Swap(0))
+}
+
+// countAsCheap reports whether a finished statement was cheap.
+func (c *Classifier) countAsCheap(cost Cost) bool {
+	switch deficit := Cost(c.outlierDeficit.Load()); {
+	case cost > MaxCheapCost && (cost >= MinExpensiveCost || deficit+cost > maxOutlierDeficit):
+		return false
+	case cost > MaxCheapCost:
+		c.outlierDeficit.Add(int64(cost))
+	case deficit > 0:
+		c.outlierDeficit.Add(-int64(cost / outlierDivisor))
+	}
+	return true
+}
+
+func (c *Classifier) recordExecution(text string, isExpensive bool) {
+	shape := hashShape(text)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	switch {
+	case !isExpensive:
+		delete(c.expensiveCounts, shape)
+	case !c.hasLevel(LevelOnlyCheap) || len(c.expensiveCounts) == maxShapeCount:
+	case c.expensiveCounts == nil:
+		c.expensiveCounts = map[uint64]int{shape: 1}
+	default:
+		c.expensiveCounts[shape]++
+	}
+}
+
+var shapeSeed = maphash.MakeSeed()
+
+// hashShape ignores digits and quoted strings, so that texts which differ only in their literals are equal.
+func hashShape(text string) uint64 {
+	var hash maphash.Hash
+	hash.SetSeed(shapeSeed)
+	isQuoted := false
+	for _, character := range []byte(text[:min(len(text), maxShapeLength)]) {
+		isQuoted = isQuoted != (character == '\'')
+		if !isQuoted && (character < '0' || character > '9') {
+			_ = hash.WriteByte(character) // It never fails.
+		}
+	}
+	return hash.Sum64()
+}
+
+// classifiedStatement is a meter's work since startCost, of which expensiveCost has gone to the classifier.
+type classifiedStatement struct {
+	classifier               *Classifier
+	startCost, expensiveCost Cost
+	// text is set only if the statement has started at LevelOnlyCheap.
+	text string
+	// hasRun is set by StepStatement.
+	hasRun   bool
+	isExempt bool
+}
+
+// SetClassifier precedes the first statement. Without one, all of a meter's work is cheap.
+func (m *Meter) SetClassifier(classifier *Classifier) { m.statement.classifier = classifier }
+
+// getOwnCost omits the cost that the watchdog has reported, which its Owner classifies.
+func (m *Meter) getOwnCost() Cost { return m.GetTotalCost() - Cost(m.watch.reportedCost.Load()) }
+
+// SwitchStatement classifies the work since the last call. The next work is for text, or for no statement if that is empty.
+func (m *Meter) SwitchStatement(text string) {
+	ended, classifier := m.statement, m.statement.classifier
+	if classifier == nil {
+		return
+	}
+	m.statement = classifiedStatement{classifier: classifier, startCost: m.getOwnCost()}
+	cost := m.statement.startCost - ended.startCost
+	isExpensive := !classifier.countAsCheap(cost)
+	if isExpensive {
+		classifier.AddExpensiveCost(max(0, cost-ended.expensiveCost))
+	}
+	// A cheap parse or a refusal says nothing about the execution.
+	if ended.text != "" && (isExpensive || cost <= MaxCheapCost && ended.hasRun) {
+		classifier.recordExecution(ended.text, isExpensive)
+	}
+	if classifier.hasLevel(LevelOnlyCheap) {
+		m.statement.text = text
+	}
+}
+
+// SwitchToExemptStatement is SwitchStatement for one whose first maxExemptCost is never refused.
+func (m *Meter) SwitchToExemptStatement() {
+	m.SwitchStatement("")
+	m.statement.isExempt = true
+}
+
+// IsExempt reports whether the statement's requests are at StageCommit.
+func (m *Meter) IsExempt() bool {
+	const maxExemptCost = 5 * MinExpensiveCost
+	return m.statement.isExempt && m.totalCost-m.statement.startCost < maxExemptCost
+}
+
+// ClassifyRunningCost precedes a report to home. It passes on the cost of a statement that is already expensive.
+func (m *Meter) ClassifyRunningCost() {
+	running := &m.statement
+	if cost := m.totalCost - running.startCost; running.classifier != nil && cost >= max(MinExpensiveCost, running.expensiveCost) {
+		running.classifier.AddExpensiveCost(cost - running.expensiveCost)
+		running.expensiveCost = cost
+	}
+}
+
+// IsExpectedExpensive reports whether the statement must be admitted as an expensive one before it starts.
+func (m *Meter) IsExpectedExpensive() bool {
+	if m.statement.text == "" {
+		return false
+	}
+	classifier, shape := m.statement.classifier, hashShape(m.statement.text)
+	classifier.mutex.Lock()
+	defer classifier.mutex.Unlock()
+	return len(classifier.expensiveCounts) == maxShapeCount || classifier.expensiveCounts[shape] >= minExpensiveCount
+}
