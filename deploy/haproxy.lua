@@ -1,10 +1,34 @@
--- Closes the connections of a query node that keeps failing its health checks, so that their clients reconnect to another.
+-- Steers connections away from a query node that is busy or down.
+--
+-- Also closes the connections of a query node that keeps failing its health checks, so that their clients reconnect to another.
 -- `on-marked-down shutdown-sessions` would also close them after two late checks, during a planned stop, and when all nodes fail.
 
 -- A node that stops on request has ended its own connections by then.
 local FAILURE_TIMEOUT_MILLISECONDS = 12000
 -- Half the interval of the checks, so that each passed check is seen.
 local POLL_INTERVAL_MILLISECONDS = 500
+
+local MAP_FILE = os.getenv("MAP_FILE")
+-- A node passes its check with this status while it uses most of its processors.
+local BUSY_STATUS = 203
+-- At each poll, the percentage of a busy node falls by this factor, and that of another grows by this step.
+local PERCENT_FACTOR, PERCENT_STEP = 0.75, 2
+
+local steered_percents = {}
+
+-- Takes each server's statistics by name. If most nodes are busy, all keep their traffic, because steered traffic costs the least.
+local function update_steered_percents(all_statistics, server_count, busy_count)
+    for name, statistics in pairs(all_statistics) do
+        local percent = steered_percents[name] or 100
+        if statistics.check_code == BUSY_STATUS and 2 * busy_count <= server_count then
+            percent = math.floor(percent * PERCENT_FACTOR)
+        elseif statistics.check_code ~= BUSY_STATUS then
+            percent = math.min(100, percent + PERCENT_STEP)
+        end
+        steered_percents[name] = percent
+        core.set_map(MAP_FILE, name, tostring(statistics.status == "UP" and percent or 0))
+    end
+end
 
 -- The nodes that are down, but have answered their last check with an HTTP status.
 local responding_names = {}
@@ -20,10 +44,12 @@ core.register_task(function()
     while true do
         core.msleep(POLL_INTERVAL_MILLISECONDS)
         local server_count, up_count, names = 0, 0, {}
+        local all_statistics, busy_count = {}, 0
         for name, server in pairs(core.backends.http.servers) do
             -- The status is "DOWN 1/2" after one passed check, and "UP 1/2" after one failed check.
             local statistics = server:get_stats()
             local status = statistics.status
+            all_statistics[name], busy_count = statistics, busy_count + (statistics.check_code == BUSY_STATUS and 1 or 0)
             if status:find("^DOWN") and statistics.check_code then
                 table.insert(names, name)
             end
@@ -31,6 +57,7 @@ core.register_task(function()
             failure_durations[name] = status == "DOWN" and (failure_durations[name] or 0) + POLL_INTERVAL_MILLISECONDS or nil
         end
         responding_names = names
+        update_steered_percents(all_statistics, server_count, busy_count)
         -- If most nodes fail, the cause is load or storage, which reconnecting does not help.
         if 2 * up_count < server_count then
             failure_durations = {}

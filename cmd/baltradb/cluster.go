@@ -34,8 +34,9 @@ func tabulateStatus(status adminapi.Status) [][]any {
 }
 
 type nodeCommands struct {
-	List  listNodesCommand `cmd:"" help:"List all nodes."`
-	Drain drainNodeCommand `cmd:"" help:"Move all replicas off a storage node."`
+	List  listNodesCommand   `cmd:"" help:"List all nodes."`
+	Drain drainNodeCommand   `cmd:"" help:"Move all replicas off a storage node."`
+	Map   affinityMapCommand `cmd:"" help:"Print the query node of each affinity port, as a map file for HAProxy."`
 }
 
 type listNodesCommand struct{ clientFlags }

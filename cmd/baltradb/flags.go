@@ -122,6 +122,9 @@ type placementFlags struct {
 
 	MergeDelay     time.Duration `default:"${merge_delay}" help:"Merge ranges that stay small and cool for this long."`
 	HotRUPerSecond int64         `default:"${hot_ru_per_second}" name:"hot-ru-per-second" help:"Isolate a database that dominates its range above this load."`
+
+	PrimaryRUPerSecond int64 `default:"${primary_ru_per_second}" name:"primary-ru-per-second" help:"Lead a cell's packed ranges on its primary up to this load; -1 spreads the leaderships evenly."`
+	SpareNodes         int   `default:"2" help:"Nodes of a replica group beyond the replica count; -1 means none."`
 }
 
 var placementDefaults = kong.Vars{
@@ -135,6 +138,7 @@ var placementDefaults = kong.Vars{
 	"degraded_node_timeout": fmt.Sprint(placement.DefaultConfig.DegradedNodeTimeout),
 	"max_node_replicas":     fmt.Sprint(placement.DefaultConfig.MaxNodeReplicas),
 	"merge_delay":           fmt.Sprint(placement.DefaultConfig.MergeDelay),
+	"primary_ru_per_second": fmt.Sprint(placement.DefaultConfig.PrimaryRUPerSecond),
 	"hot_ru_per_second":     fmt.Sprint(placement.DefaultConfig.HotRUPerSecond),
 }
 
@@ -150,6 +154,8 @@ func (f placementFlags) makeConfig() placement.Config {
 		MaxNodeReplicas:     f.MaxNodeReplicas,
 		MergeDelay:          f.MergeDelay,
 		HotRUPerSecond:      f.HotRUPerSecond,
+		PrimaryRUPerSecond:  f.PrimaryRUPerSecond,
+		SpareNodeCount:      f.SpareNodes,
 
 		MaxIsolatedRangeBytes: int64(f.MaxIsolatedRangeBytes),
 	}
@@ -168,6 +174,8 @@ func (f placementFlags) formatArguments() []string {
 		fmt.Sprint("--max-node-replicas=", f.MaxNodeReplicas),
 		fmt.Sprint("--merge-delay=", f.MergeDelay),
 		fmt.Sprint("--hot-ru-per-second=", f.HotRUPerSecond),
+		fmt.Sprint("--primary-ru-per-second=", f.PrimaryRUPerSecond),
+		fmt.Sprint("--spare-nodes=", f.SpareNodes),
 	}
 	if f.MaxIsolatedRangeBytes != 0 {
 		arguments = append(arguments, fmt.Sprint("--max-isolated-range-bytes=", f.MaxIsolatedRangeBytes))

@@ -39,11 +39,11 @@ type workloadCommands struct {
 // targetFlags choose the system under test.
 type targetFlags struct {
 	adminFlags
-	SQLAddr          []string `group:"Cluster" name:"sql-addr" placeholder:"ADDR" help:"SQL addresses of query nodes; needed with --admin-url. They use TLS if the admin URL does."`
-	MetricsURL       []string `group:"Cluster" name:"metrics-url" placeholder:"URL" help:"Metrics URLs of all nodes, to measure their CPU time. Default: the dev cluster's."`
-	NodesPerDatabase int      `group:"Cluster" placeholder:"N" help:"Connect each database through only N query nodes, as a load balancer with affinity does. Default: all."`
-	PostgresURL      string   `group:"PostgreSQL" name:"postgres-url" placeholder:"URL" help:"Drive this PostgreSQL server in place of baltradb, as a role that can create databases."`
-	PostgresPID      []int    `group:"PostgreSQL" name:"postgres-pid" placeholder:"PID" help:"Local postmaster processes, to measure their CPU time."`
+	client.Steering
+	SQLAddr     []string `group:"Cluster" name:"sql-addr" placeholder:"ADDR" help:"SQL addresses of query nodes; needed with --admin-url. They use TLS if the admin URL does."`
+	MetricsURL  []string `group:"Cluster" name:"metrics-url" placeholder:"URL" help:"Metrics URLs of all nodes, to measure their CPU time. Default: the dev cluster's."`
+	PostgresURL string   `group:"PostgreSQL" name:"postgres-url" placeholder:"URL" help:"Drive this PostgreSQL server in place of baltradb, as a role that can create databases."`
+	PostgresPID []int    `group:"PostgreSQL" name:"postgres-pid" placeholder:"PID" help:"Local postmaster processes, to measure their CPU time."`
 }
 
 // makeEnvironment returns the system under test.
@@ -82,8 +82,8 @@ func (f targetFlags) makeEnvironment() (workload.Environment, error) {
 	if err != nil {
 		return environment, err
 	}
-	environment.Target, cluster.NodesPerDatabase = cluster, f.NodesPerDatabase
-	return environment, nil
+	environment.Target = cluster
+	return environment, cluster.SetSteering(context.Background(), f.Steering)
 }
 
 // reportFlags say where a report goes.

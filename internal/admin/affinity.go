@@ -1,12 +1,18 @@
 package admin
 
 import (
+	"context"
 	"fmt"
-	"hash/crc32"
 	"net"
 	"strconv"
 	"strings"
+
+	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/keys"
 )
+
+// defaultBucketCount applies to the affinity map of a node without affinity ports.
+const defaultBucketCount = 1024
 
 // PortRange is an inclusive range of TCP ports. The zero value is empty.
 type PortRange struct{ first, last uint16 }
@@ -23,16 +29,42 @@ func (r *PortRange) UnmarshalText(text []byte) error {
 	return nil
 }
 
-// replacePort returns address with the port of the named database, which is the same on every node. An empty range
-// leaves address unchanged.
-func (r PortRange) replacePort(address, name string) string {
+func (r PortRange) countBuckets() int {
 	if r.first == 0 {
+		return defaultBucketCount
+	}
+	return int(r.last-r.first) + 1
+}
+
+// findPort returns the port of the named database, which depends on no layout and is the same on every node, or zero if r is empty.
+func (r PortRange) findPort(hashKey []byte, name string) int {
+	if r.first == 0 {
+		return 0
+	}
+	return int(r.first) + keys.FindHashBucket(hashKey, name, r.countBuckets())
+}
+
+func (s *server) findAffinityPort(name string) int {
+	return s.AffinityPorts.findPort(s.Control.GetIdentity().HashKey, name)
+}
+
+// replacePort leaves address unchanged if port is zero.
+func replacePort(address string, port int) string {
+	if port == 0 {
 		return address
 	}
 	host, _, err := net.SplitHostPort(address)
 	if err != nil {
 		host = address
 	}
-	port := uint32(r.first) + crc32.ChecksumIEEE([]byte(name))%(uint32(r.last-r.first)+1)
-	return net.JoinHostPort(host, strconv.Itoa(int(port)))
+	return net.JoinHostPort(host, strconv.Itoa(port))
+}
+
+func (s *server) getAffinityMap(ctx context.Context, _ *struct{}) (*body[adminapi.AffinityMap], error) {
+	nodes, nodeIndexes, err := s.Control.MapBuckets(ctx, s.AffinityPorts.countBuckets())
+	affinityMap := adminapi.AffinityMap{Buckets: nodeIndexes, FirstPort: int(s.AffinityPorts.first), HashKey: s.Control.GetIdentity().HashKey}
+	for _, node := range nodes {
+		affinityMap.QueryNodes = append(affinityMap.QueryNodes, node.Address)
+	}
+	return &body[adminapi.AffinityMap]{affinityMap}, err
 }

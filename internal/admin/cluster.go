@@ -49,6 +49,8 @@ func (s *server) registerClusterOperations() {
 		summary: "List ranges"}, s.listRanges)
 	register(s.api, route{method: http.MethodGet, path: "/v1/nodes", id: "list-nodes",
 		summary: "List nodes"}, s.listNodes)
+	register(s.api, route{method: http.MethodGet, path: "/v1/affinity-map", id: "get-affinity-map",
+		summary: "Map the databases to query nodes, for a load balancer"}, s.getAffinityMap)
 	register(s.api, route{method: http.MethodPost, path: "/v1/nodes/{node_id}/drain", id: "drain-node",
 		summary: "Start moving all replicas off a storage node", status: http.StatusAccepted}, s.drainNode)
 	register(s.api, route{method: http.MethodPost, path: "/v1/check-consistency", id: "check-consistency",

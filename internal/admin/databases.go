@@ -83,14 +83,14 @@ func (s *server) createDatabase(ctx context.Context, input *createInput) (_ *bod
 	if err != nil {
 		return nil, err
 	}
-	database := convertDatabase(kv.DatabaseInfo{Name: name, Header: header})
+	database := s.convertDatabase(kv.DatabaseInfo{Name: name, Header: header})
 	return &body[adminapi.CreatedDatabase]{adminapi.CreatedDatabase{
 		Name: name, ID: database.ID, Password: password, ConnectionURI: s.makeConnectionURI(input.RequestHost, name, name, password), Budget: database.Budget,
 	}}, nil
 }
 
 func (s *server) makeConnectionURI(request RequestHost, databaseName, userName, password string) string {
-	address := s.AffinityPorts.replacePort(process.ReplaceWildcardHost(strings.ReplaceAll(s.SQLAddress, "{database}", databaseName), request.host), databaseName)
+	address := replacePort(process.ReplaceWildcardHost(strings.ReplaceAll(s.SQLAddress, "{database}", databaseName), request.host), s.findAffinityPort(databaseName))
 	uri := adminapi.MakeUserConnectionURI(address, databaseName, userName, password)
 	if s.RequiresTLS {
 		uri += "?sslmode=require"
@@ -108,12 +108,12 @@ func (s *server) listDatabases(ctx context.Context, input *pageInput) (*body[adm
 		databases = databases[:input.Limit]
 		next = databases[input.Limit-1].Name
 	}
-	return &body[adminapi.DatabasePage]{adminapi.DatabasePage{Databases: convertAll(databases, convertDatabase), Next: next}}, nil
+	return &body[adminapi.DatabasePage]{adminapi.DatabasePage{Databases: convertAll(databases, s.convertDatabase), Next: next}}, nil
 }
 
 func (s *server) getDatabase(ctx context.Context, input *nameInput) (*body[adminapi.Database], error) {
 	database, err := s.Tenants.GetDatabase(ctx, input.Name)
-	return &body[adminapi.Database]{convertDatabase(database)}, err
+	return &body[adminapi.Database]{s.convertDatabase(database)}, err
 }
 
 func (s *server) updateDatabase(ctx context.Context, input *updateInput) (*body[adminapi.Database], error) {
@@ -153,7 +153,7 @@ func convertSettings(settings adminapi.DatabaseSettings) tenant.Settings {
 	return converted
 }
 
-func convertDatabase(database kv.DatabaseInfo) adminapi.Database {
+func (s *server) convertDatabase(database kv.DatabaseInfo) adminapi.Database {
 	// A version is unique only among databases of one name.
 	id := sha256.Sum256(fmt.Appendf(nil, "%s/%d", database.Name, database.Header.GetCreationVersion()))
 	usage := database.Usage
@@ -166,6 +166,7 @@ func convertDatabase(database kv.DatabaseInfo) adminapi.Database {
 			StorageBytes:      usage.StorageBytes,
 			ThrottledRequests: usage.ThrottledRequestCount,
 		},
-		Suspended: database.Header.IsSuspended, DeleteProtection: database.Header.IsDeleteProtected, HasReadOnlyPassword: database.Header.ReadOnlyVerifier != nil,
+		AffinityPort: s.findAffinityPort(database.Name),
+		Suspended:    database.Header.IsSuspended, DeleteProtection: database.Header.IsDeleteProtected, HasReadOnlyPassword: database.Header.ReadOnlyVerifier != nil,
 	}
 }

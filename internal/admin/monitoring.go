@@ -7,12 +7,14 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/baltra/baltradb/internal/process"
 )
 
 // RegisterHealthCheck adds /healthz. listTokens returns nothing until the node has joined its cluster and serves. checkHealth, unless
 // it is nil, says why the node should get no clients.
 func RegisterHealthCheck(mux *http.ServeMux, listTokens func() []string, checkHealth func() error) {
-	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) {
+	mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, request *http.Request) {
 		if len(listTokens()) == 0 {
 			writeProblem(writer, http.StatusServiceUnavailable, "the node has not joined its cluster yet")
 			return
@@ -22,6 +24,10 @@ func RegisterHealthCheck(mux *http.ServeMux, listTokens func() []string, checkHe
 				writeProblem(writer, http.StatusServiceUnavailable, err.Error())
 				return
 			}
+		}
+		// This status passes a load balancer's check, and deploy/haproxy.lua reads it.
+		if request.URL.Query().Has("load") && process.IsBusy() {
+			writer.WriteHeader(http.StatusNonAuthoritativeInfo)
 		}
 		fmt.Fprintln(writer, "ok")
 	})

@@ -84,6 +84,7 @@ func (c *processorController) recordSaturation() {
 // adaptProcessorCount varies GOMAXPROCS up to its current value, for the rest of the process's life.
 func adaptProcessorCount(minimizesProcessors bool) {
 	limit := runtime.GOMAXPROCS(0)
+	setProcessorLimit(limit)
 	if limit == 1 {
 		return
 	}

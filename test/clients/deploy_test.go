@@ -3,6 +3,7 @@
 package clients
 
 import (
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
@@ -21,6 +22,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/devcluster"
 	"github.com/baltra/baltradb/internal/process/processtest"
 	"github.com/baltra/baltradb/internal/workload/client"
 	"github.com/baltra/baltradb/test/harness"
@@ -35,6 +37,7 @@ type balancedCluster struct {
 	*harness.Cluster
 	admin        *adminapi.Client
 	commonPort   int
+	portMap      string
 	httpBalancer client.HTTPEndpoint
 }
 
@@ -53,15 +56,26 @@ func startBalancedCluster(t *testing.T) balancedCluster {
 	var sqlServers, httpServers string
 	for _, node := range c.QueryNodes {
 		node.Stop()
-		node.Command = append(node.Command, "--tls-cert-file", certificateFile, "--tls-key-file", keyFile, "--affinity-ports", affinityPorts)
+		node.Command = append(node.Command, "--tls-cert-file", certificateFile, "--tls-key-file", keyFile, "--affinity-ports", affinityPorts, "--cpus", "1")
 		require.NoError(t, node.Start())
 		httpAddress := strings.TrimPrefix(node.HTTPURL, "http://")
 		node.HTTPURL = "https://" + httpAddress
-		sqlServers += fmt.Sprintf("    server %s %s track http/%[1]s\n", node.Name, node.Address)
-		httpServers += fmt.Sprintf("    server %s %s\n", node.Name, httpAddress)
+		sqlServers += fmt.Sprintf("    server %s %[1]s track http/%[1]s\n", node.Address)
+		httpServers += fmt.Sprintf("    server %s %s\n", node.Address, httpAddress)
 	}
 	c.admin = adminapi.NewClient(c.GetManifest().AdminURLs, c.AdminToken, tlsConfig)
 	harness.WaitUntil(t, "the query nodes serve TLS", func() bool { return len(c.countStatements(t)) == len(c.QueryNodes) })
+
+	harness.WaitUntil(t, "the map has all query nodes", func() bool {
+		affinityMap, _ := c.admin.GetAffinityMap(t.Context())
+		return len(affinityMap.QueryNodes) == len(c.QueryNodes)
+	})
+	portMap, err := exec.CommandContext(t.Context(), c.QueryNodes[0].Command[0], "node", "map", "--admin-url", c.QueryNodes[0].HTTPURL,
+		"--admin-token", c.AdminToken, "--tls-ca-file", certificateFile).Output()
+	require.NoError(t, err)
+	mapFile := filepath.Join(directory, "haproxy.map")
+	require.NoError(t, os.WriteFile(mapFile, portMap, 0o600))
+	c.portMap = string(portMap)
 
 	content, err := os.ReadFile("../../deploy/haproxy.cfg")
 	require.NoError(t, err)
@@ -74,7 +88,7 @@ func startBalancedCluster(t *testing.T) balancedCluster {
 	balancer.Stderr, balancer.Env = t.Output(), []string{
 		fmt.Sprint("SQL_ADDRESS=127.0.0.1:", basePort), fmt.Sprint("HTTP_ADDRESS=127.0.0.1:", basePort+1),
 		"AFFINITY_ADDRESS=127.0.0.1:" + affinityPorts, "CERTIFICATE_FILE=" + certificateFile, "CA_FILE=" + certificateFile,
-		"SCRIPT_FILE=../../deploy/haproxy.lua",
+		"SCRIPT_FILE=../../deploy/haproxy.lua", "MAP_FILE=" + mapFile,
 	}
 	require.NoError(t, balancer.Start())
 	t.Cleanup(func() { _ = balancer.Wait() })
@@ -114,7 +128,15 @@ func (c balancedCluster) listServingNodes(t *testing.T, query func() error) (nam
 	return names
 }
 
-func TestLoadBalancerKeepsDatabasesOnFewNodes(t *testing.T) {
+func (c balancedCluster) findMappedNode(t *testing.T, port uint16) *devcluster.Node {
+	index := slices.IndexFunc(c.QueryNodes, func(node *devcluster.Node) bool {
+		return regexp.MustCompile(fmt.Sprintf(`(?m)^%d +%s$`, port, node.Address)).MatchString(c.portMap)
+	})
+	require.GreaterOrEqual(t, index, 0, "port %d is not in the map", port)
+	return c.QueryNodes[index]
+}
+
+func TestLoadBalancerSteersDatabasesToTheirMappedNodes(t *testing.T) {
 	const maxNodeCount = 3
 	cluster := startBalancedCluster(t)
 	var config *pgconn.Config
@@ -130,32 +152,38 @@ func TestLoadBalancerKeepsDatabasesOnFewNodes(t *testing.T) {
 		_, err := cluster.httpBalancer.Post(t.Context(), config, client.Statement{Text: "SELECT 1"})
 		return err
 	}
-	var tcpNodes, httpNodes []string
-	allNodes := map[string]bool{}
 	for index := range 6 {
 		created, err := cluster.admin.CreateDatabase(t.Context(), fmt.Sprint("app", index), adminapi.DatabaseSettings{Budget: harness.LargeBudget})
 		require.NoError(t, err)
 		runProgram(t, ".", "", "psql", "-c", "SELECT 1", created.ConnectionURI+"&channel_binding=require&sslnegotiation=direct")
 		config, err = pgconn.ParseConfig(created.ConnectionURI)
 		require.NoError(t, err)
-		tcpNodes, httpNodes = cluster.listServingNodes(t, queryOverTCP), cluster.listServingNodes(t, queryOverHTTP)
-		require.LessOrEqual(t, max(len(tcpNodes), len(httpNodes)), maxNodeCount)
-		for _, name := range slices.Concat(tcpNodes, httpNodes) {
-			allNodes[name] = true
-		}
+		// HAProxy steers once a node has passed its checks.
+		harness.WaitUntil(t, "only the mapped node serves the database", func() bool {
+			expected := []string{cluster.findMappedNode(t, config.Port).Name}
+			return slices.Equal(cluster.listServingNodes(t, queryOverTCP), expected) && slices.Equal(cluster.listServingNodes(t, queryOverHTTP), expected)
+		})
 	}
-	require.Greater(t, len(allNodes), maxNodeCount)
 
 	affinityPort := config.Port
 	config.Port = uint16(cluster.commonPort)
 	require.Greater(t, len(cluster.listServingNodes(t, queryOverTCP)), maxNodeCount)
 
 	config.Port = affinityPort
-	for _, node := range cluster.QueryNodes {
-		if slices.Contains(tcpNodes, node.Name) {
-			node.Kill()
+	busyConnection, err := pgconn.ConnectConfig(t.Context(), config)
+	require.NoError(t, err)
+	busyContext, stopLoad := context.WithCancel(t.Context())
+	go func() {
+		for busyContext.Err() == nil {
+			_ = busyConnection.Exec(busyContext, "SELECT sum(length(md5(n::text))) FROM generate_series(1, 1000000) n").Close()
 		}
-	}
+	}()
+	harness.WaitUntil(t, "a database that saturates its node spreads", func() bool {
+		return min(len(cluster.listServingNodes(t, queryOverTCP)), len(cluster.listServingNodes(t, queryOverHTTP))) > maxNodeCount
+	})
+	stopLoad()
+
+	cluster.findMappedNode(t, affinityPort).Kill()
 	harness.WaitUntil(t, "other nodes serve the database", func() bool { return queryOverTCP() == nil && queryOverHTTP() == nil })
 }
 

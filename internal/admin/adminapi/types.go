@@ -86,6 +86,7 @@ type Database struct {
 	Suspended           bool   `json:"suspended"`
 	DeleteProtection    bool   `json:"delete_protection"`
 	HasReadOnlyPassword bool   `json:"has_read_only_password"`
+	AffinityPort        int    `json:"affinity_port,omitempty" doc:"The port of the connection URI; absent without --affinity-ports."`
 }
 
 // DatabasePage is one page of the list of databases.

@@ -68,6 +68,8 @@ func (c Config) isWorthwhile(proposed offer, target nodeLoad) bool {
 		target.LeaderCount++
 		target.RUPerSecond += proposed.RUPerSecond
 		return c.computeScore(target) < sourceScore-max(0.5, scoreMargin*sourceScore)
+	case reasonPrimary:
+		return target.RUPerSecond+proposed.RUPerSecond <= primaryReturnShare*float64(c.PrimaryRUPerSecond)
 	case reasonIsolation:
 		// Leaving the former neighbors' leader is a gain by itself, unless the target has a hot database too.
 		return target.RUPerSecond < proposed.Source.RUPerSecond-proposed.RUPerSecond/2
@@ -80,8 +82,12 @@ func (p *planner) compareScores(a, b kv.NodeID) int {
 	return cmp.Compare(p.config.computeScore(p.getLoad(a)), p.config.computeScore(p.getLoad(b)))
 }
 
+// compareLoads adds to the loads of a cell's nodes, which its packed databases wait for.
 func (p *planner) compareLoads(a, b kv.NodeID) int {
-	return cmp.Compare(p.getLoad(a).RUPerSecond, p.getLoad(b).RUPerSecond)
+	weighLoad := func(nodeID kv.NodeID) float64 {
+		return p.getLoad(nodeID).RUPerSecond + float64(p.rankRole(nodeID))*float64(p.config.HotRUPerSecond)
+	}
+	return cmp.Compare(weighLoad(a), weighLoad(b))
 }
 
 func (p *planner) listAvailableFollowers(led *ledRange) []kv.NodeID {
@@ -102,7 +108,7 @@ func (p *planner) isHot(led *ledRange) bool {
 	return led.ruPerSecond >= float64(p.config.HotRUPerSecond)
 }
 
-// planLeaderMove moves a leadership, which copies no data, to a less loaded follower in the range's group.
+// planLeaderMove moves a leadership, which copies no data, to the leader of the range's cell, or else to a less loaded follower in its group.
 func (p *planner) planLeaderMove(led *ledRange) *action {
 	if led.isSystem() && !p.hasCurrentLayout() { // Its leader's group becomes its group, and moves would delay the first layout.
 		return nil
@@ -111,6 +117,13 @@ func (p *planner) planLeaderMove(led *ledRange) *action {
 	followers := slices.DeleteFunc(p.listAvailableFollowers(led), func(nodeID kv.NodeID) bool { return !slices.Contains(group, nodeID) })
 	if len(followers) == 0 || !p.canBalance(led) {
 		return nil
+	}
+	if leaderID := p.findCellLeader(led); leaderID != 0 {
+		if p.hasCurrentLayout() && slices.Contains(followers, leaderID) && p.isWorthMoving(led, reasonPrimary, p.localID, leaderID) {
+			return &action{kind: actionTransfer, target: leaderID, reason: reasonPrimary}
+		} else if !p.isOverloaded() {
+			return nil
+		}
 	}
 	why, compare := reasonLoad, p.compareScores
 	if p.now < led.isolatedUntil {
@@ -133,6 +146,7 @@ func (p *planner) planReplicaMove(led *ledRange) *action {
 	if len(voters) > 1 {
 		sources = removeNode(voters, p.localID)
 	}
+	sources = subtractNodes(sources, p.listRequiredNodes(led))
 	if p.isHot(led) {
 		why, compare = reasonLoad, p.compareScores
 	}

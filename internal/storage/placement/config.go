@@ -34,13 +34,19 @@ type Config struct {
 	MergeDelay time.Duration
 	// HotRUPerSecond is the storage work from which a database is isolated. Below half of it, a database is cool.
 	HotRUPerSecond int64
+	// PrimaryRUPerSecond is the storage work above which a node gives packed leaderships to the others of its group. A negative value
+	// spreads them evenly at any load. That costs CPU time, but a failed node then interrupts fewer databases. See journal/cells.md.
+	PrimaryRUPerSecond int64
+	// SpareNodeCount is the least number of nodes in a complete group beyond ReplicaCount, which is how many nodes a group can replace
+	// by itself. A negative value means none.
+	SpareNodeCount int
 }
 
 // DefaultConfig holds the defaults.
 var DefaultConfig = Config{
 	MaxRangeBytes: 256 << 20, MaxIsolatedRangeBytes: 128 << 30, MaxRangeDatabases: 8192, ReplicaCount: 3, RangesPerNode: 4,
 	Interval: 500 * time.Millisecond, DeadNodeTimeout: 5 * time.Minute, MergeDelay: time.Minute, HotRUPerSecond: 1000,
-	DegradedNodeTimeout: 30 * time.Second, MaxNodeReplicas: 8192,
+	DegradedNodeTimeout: 30 * time.Second, MaxNodeReplicas: 8192, PrimaryRUPerSecond: 40_000, SpareNodeCount: 2,
 }
 
 const (
@@ -87,7 +93,11 @@ func (c Config) applyDefaults() Config {
 
 		DegradedNodeTimeout: cmp.Or(c.DegradedNodeTimeout, DefaultConfig.DegradedNodeTimeout),
 		MaxNodeReplicas:     cmp.Or(c.MaxNodeReplicas, DefaultConfig.MaxNodeReplicas),
+		PrimaryRUPerSecond:  cmp.Or(c.PrimaryRUPerSecond, DefaultConfig.PrimaryRUPerSecond),
+		SpareNodeCount:      cmp.Or(c.SpareNodeCount, DefaultConfig.SpareNodeCount),
 
 		MaxIsolatedRangeBytes: cmp.Or(c.MaxIsolatedRangeBytes, c.MaxRangeBytes, DefaultConfig.MaxIsolatedRangeBytes),
 	}
 }
+
+func (c Config) getGroupSize() int { return c.ReplicaCount + max(0, c.SpareNodeCount) }

@@ -109,6 +109,7 @@ func NewController(config Config, node Node, mux *control.Mux) *Controller {
 	c.planner.setLayout(&layout{})
 	c.withState(func() {})
 	getLoadProcedure.HandleNode(mux, c.handleGetLoad)
+	control.ListSlotCellsProcedure.HandleNode(mux, c.handleListSlotCells)
 	getLayoutProcedure.HandleNode(mux, c.handleGetLayout)
 	allocateRangeIDProcedure.HandleNode(mux, c.handleAllocateRangeID)
 	offerProcedure.HandleNode(mux, c.handleOffer)
@@ -254,6 +255,9 @@ func (c *Controller) startTrackingLocked(descriptor *kv.RangeDescriptor) *ledRan
 		delete(c.reservations, key)
 		led.ruPerSecond, led.isMeasured, led.coolSince = reserved.RUPerSecond, true, now-reserved.CoolFor
 		led.balanceAt = now + receivedBalanceDelay*c.config.Interval
+		if reserved.Reason == reasonOperator {
+			led.balanceAt = max(led.balanceAt, now+c.config.MergeDelay)
+		}
 		if reserved.MergeTarget != nil {
 			c.joinMergeLocked(led, reserved.MergeTarget)
 		}

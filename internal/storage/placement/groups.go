@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// extraNodeCount is the least number of nodes in a complete group beyond the replica count. A group can then replace
-	// two nodes by itself.
-	extraNodeCount = 2
 	// domainChunkSize is the number of nodes of one failure domain that are assigned to consecutive groups. The few nodes
 	// of one machine then share their groups with the same other machines.
 	domainChunkSize = 4
@@ -30,12 +27,12 @@ type groupBuilder struct {
 	members []membership.Member
 	domains map[kv.NodeID]string
 	// domainTarget is the number of failure domains that each range spans.
-	domainTarget     int
-	minSize, maxSize int
+	domainTarget                   int
+	replicaCount, minSize, maxSize int
 }
 
-func newGroupBuilder(replicaCount int, members []membership.Member) *groupBuilder {
-	b := &groupBuilder{members: members, domains: map[kv.NodeID]string{}, minSize: replicaCount + extraNodeCount}
+func newGroupBuilder(config Config, members []membership.Member) *groupBuilder {
+	b := &groupBuilder{members: members, domains: map[kv.NodeID]string{}, replicaCount: config.ReplicaCount, minSize: config.getGroupSize()}
 	knownDomains := map[string]bool{}
 	for _, member := range members {
 		b.domains[member.NodeID] = member.FailureDomain
@@ -46,7 +43,7 @@ func newGroupBuilder(replicaCount int, members []membership.Member) *groupBuilde
 			knownDomains[member.FailureDomain] = true
 		}
 	}
-	b.domainTarget, b.maxSize = max(1, min(replicaCount, len(knownDomains))), 2*b.minSize
+	b.domainTarget, b.maxSize = max(1, min(b.replicaCount, len(knownDomains))), 2*b.minSize
 	return b
 }
 
@@ -189,7 +186,7 @@ func (b *groupBuilder) attachNode(groups [][]kv.NodeID, nodeID kv.NodeID) [][]kv
 
 // isUsable reports whether a group can hold all replicas of a range.
 func (b *groupBuilder) isUsable(group []kv.NodeID) bool {
-	return len(group) >= b.minSize-extraNodeCount && len(b.countByDomain(group)) >= b.domainTarget
+	return len(group) >= b.replicaCount && len(b.countByDomain(group)) >= b.domainTarget
 }
 
 // computeWeight returns the number of nodes of a group that can carry equal loads. No failure domain holds more than

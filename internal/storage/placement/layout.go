@@ -12,21 +12,23 @@ import (
 )
 
 // layout divides the storage nodes into replica groups and the databases' keys into equal slots, and assigns each slot
-// to a group. It is immutable. The system range stores it, and only that range's leader changes it.
+// to a cell of a group. It is immutable. The system range stores it, and only that range's leader changes it.
 type layout struct {
 	// Version increases with every change.
 	Version uint64
 	// Groups holds each group's nodes in the order of their assignment. A node is in at most one group. An empty group
 	// has no slot.
 	Groups [][]kv.NodeID
+	// Cells holds the cells of each group.
+	Cells [][]cell
 	// SlotCount is a power of two, so that a growing cluster only adds boundaries. It is zero in the empty layout.
 	SlotCount int
-	// Runs is sorted, and starts at slot 0. Adjacent runs have different groups.
+	// Runs is sorted, and starts at slot 0. Adjacent runs have different cells.
 	Runs []slotRun
 }
 
 // slotRun assigns the slots from FirstSlot up to the next run's FirstSlot.
-type slotRun struct{ FirstSlot, GroupIndex int }
+type slotRun struct{ FirstSlot, GroupIndex, CellIndex int }
 
 // noGroup is the group index of a node or slot that is not assigned.
 const noGroup = -1
@@ -41,14 +43,16 @@ func (l *layout) findGroup(nodeID kv.NodeID) int {
 }
 
 func (l *layout) hasSameAssignments(other *layout) bool {
-	return l.SlotCount == other.SlotCount && slices.Equal(l.Runs, other.Runs) && slices.EqualFunc(l.Groups, other.Groups, slices.Equal)
+	return l.SlotCount == other.SlotCount && slices.Equal(l.Runs, other.Runs) && slices.EqualFunc(l.Groups, other.Groups, slices.Equal) &&
+		slices.EqualFunc(slices.Concat(l.Cells...), slices.Concat(other.Cells...), slices.Equal)
 }
 
 // computeNextLayout returns the layout of members, which is not empty, that differs least from previous. It leaves
 // Version zero.
 func computeNextLayout(config Config, previous *layout, members []membership.Member) *layout {
-	builder := newGroupBuilder(config.ReplicaCount, members)
+	builder := newGroupBuilder(config, members)
 	next := &layout{Groups: builder.buildGroups(previous.Groups)}
+	next.Cells = builder.buildCells(next.Groups, previous.Cells)
 	weights, nodeCount := make([]float64, len(next.Groups)), 0
 	for index, group := range next.Groups {
 		weights[index] = builder.computeWeight(group)
@@ -62,19 +66,27 @@ func computeNextLayout(config Config, previous *layout, members []membership.Mem
 	if previous.SlotCount == 2*next.SlotCount { // A cluster near a power of two must not split and merge by turns.
 		next.SlotCount = previous.SlotCount
 	}
+	slots := make([]slotRun, next.SlotCount)
 	for slot, groupIndex := range assignSlots(previous.listSlotGroups(next.SlotCount), weights) {
-		if slot == 0 || next.Runs[len(next.Runs)-1].GroupIndex != groupIndex {
-			next.Runs = append(next.Runs, slotRun{FirstSlot: slot, GroupIndex: groupIndex})
-		}
+		slots[slot] = slotRun{FirstSlot: slot, GroupIndex: groupIndex}
 	}
+	next.assignCells(slots, previous.listSlots(next.SlotCount))
+	next.Runs = slices.CompactFunc(slots, func(a, b slotRun) bool { return a.GroupIndex == b.GroupIndex && a.CellIndex == b.CellIndex })
 	return next
 }
 
-// listSlotGroups returns the group of each slot's first key, if the keys were divided into slotCount slots.
-func (l *layout) listSlotGroups(slotCount int) []int {
-	slotGroups := slices.Repeat([]int{noGroup}, slotCount)
+// listSlots returns the run of each slot's first key, if the keys were divided into slotCount slots.
+func (l *layout) listSlots(slotCount int) []slotRun {
+	slots := slices.Repeat([]slotRun{{GroupIndex: noGroup}}, slotCount)
 	for slot := 0; l.SlotCount > 0 && slot < slotCount; slot++ {
-		slotGroups[slot] = l.Runs[l.findRun(slot*l.SlotCount/slotCount)].GroupIndex
+		slots[slot] = l.Runs[l.findRun(slot*l.SlotCount/slotCount)]
+	}
+	return slots
+}
+
+func (l *layout) listSlotGroups(slotCount int) (slotGroups []int) {
+	for _, run := range l.listSlots(slotCount) {
+		slotGroups = append(slotGroups, run.GroupIndex)
 	}
 	return slotGroups
 }

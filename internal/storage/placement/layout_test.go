@@ -13,7 +13,7 @@ import (
 )
 
 func requireValidLayout(t require.TestingT, config Config, current *layout, members []membership.Member) {
-	builder := newGroupBuilder(config.ReplicaCount, members)
+	builder := newGroupBuilder(config, members)
 	assigned := slices.Sorted(slices.Values(slices.Concat(current.Groups...)))
 	require.Len(t, slices.Compact(slices.Clone(assigned)), len(assigned), "a node is in two groups")
 	for _, nodeID := range assigned {
@@ -30,6 +30,10 @@ func requireValidLayout(t require.TestingT, config Config, current *layout, memb
 		require.Less(t, len(group), builder.maxSize+config.ReplicaCount)
 		require.True(t, len(group) == 0 || builder.isUsable(group) || len(group) == len(members), "group %v of %v", group, members)
 		require.InDelta(t, builder.computeWeight(group)/totalWeight*float64(current.SlotCount), slotCounts[index], 1)
+		for _, members := range current.Cells[index] {
+			require.Subset(t, group, members)
+			require.Len(t, slices.Compact(slices.Clone(members)), min(2, len(group), config.ReplicaCount))
+		}
 		require.False(t, len(group) == 0 && slotCounts[index] > 0)
 	}
 }
@@ -62,6 +66,7 @@ func TestNewGroupTakesSlotsFromOthersAndNothingElseMoves(t *testing.T) {
 	before := computeNextLayout(DefaultConfig, &layout{}, members[:50])
 	after := computeNextLayout(DefaultConfig, before, members)
 	require.Equal(t, append(slices.Clone(before.Groups), []kv.NodeID{51, 52, 53, 54, 55}), after.Groups)
+	require.Equal(t, before.Cells, after.Cells[:len(before.Cells)])
 	previousGroups := before.listSlotGroups(after.SlotCount)
 	for slot, groupIndex := range after.listSlotGroups(after.SlotCount) {
 		require.Contains(t, []int{previousGroups[slot], len(before.Groups)}, groupIndex)

@@ -52,7 +52,7 @@ func (s *layoutSchedule) isDue(config Config, joins *joinHistory, current *layou
 		s.members, s.isApplied, s.changedAt = members, false, now
 	}
 	delay := layoutDelay * config.Interval
-	if len(members) < 2*(config.ReplicaCount+extraNodeCount) {
+	if len(members) < 2*config.getGroupSize() {
 		delay = singleGroupLayoutDelay * config.Interval
 	}
 	// Half an interval absorbs the jitter of the ticks.
@@ -147,11 +147,22 @@ func (c *Controller) handleGetLayout(_ context.Context, knownVersion uint64) (*l
 	return c.planner.layout, nil
 }
 
+func (c *Controller) handleListSlotCells(context.Context, control.None) (slotCells []int, _ error) {
+	c.mutex.Lock()
+	current := c.planner.layout
+	c.mutex.Unlock()
+	for _, run := range current.listSlots(current.SlotCount) {
+		slotCells = append(slotCells, run.GroupIndex*current.SlotCount+run.CellIndex)
+	}
+	return slotCells, nil
+}
+
 func (c *Controller) adoptLayout(adopted *layout) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if adopted.Version > c.planner.layout.Version {
 		c.planner.setLayout(adopted)
+		c.node.Store.SetFollowerOrder(c.planner.listPreferredFollowers())
 		c.layoutFetchCount, c.pollDelay = 0, 0
 		c.Wake()
 	}

@@ -27,9 +27,11 @@ type reason string
 const (
 	reasonRequired          reason = "required"            // Repair, drain or merge: only a busy target refuses.
 	reasonLastResort        reason = "last_resort"         // Repair without an available target: a degraded one accepts too.
-	reasonRelocation        reason = "relocation"          // To the range's group.
+	reasonRelocation        reason = "relocation"          // To the range's group or cell.
 	reasonReplicaCount      reason = "replica_count"       // Within a group.
 	reasonGroupReplicaCount reason = "group_replica_count" // To another group.
+	reasonPrimary           reason = "primary"             // To the leader of the range's cell.
+	reasonOperator          reason = "operator"
 	reasonLoad              reason = "load"
 	reasonIsolation         reason = "isolation"
 )

@@ -14,7 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
-func TestNewClusterSpreadsReplicasAndLeaders(t *testing.T) {
+func TestNewClusterWithoutCellsSpreadsReplicasAndLeaders(t *testing.T) {
 	for _, testCase := range []struct {
 		nodeCount, domainCount                                    int
 		expectedReplicaCount, expectedSystemCount, expectedRanges int
@@ -22,7 +22,7 @@ func TestNewClusterSpreadsReplicasAndLeaders(t *testing.T) {
 		{1, 1, 1, 1, 4}, {2, 2, 2, 2, 8}, {3, 3, 3, 3, 16}, {3, 1, 3, 3, 16}, {4, 2, 3, 3, 16}, {5, 5, 3, 5, 32}, {30, 10, 3, 5, 128},
 	} {
 		t.Run(fmt.Sprintf("%d nodes in %d domains", testCase.nodeCount, testCase.domainCount), func(t *testing.T) {
-			m := newModel(t, Config{})
+			m := newModel(t, Config{PrimaryRUPerSecond: -1})
 			for index := range testCase.nodeCount {
 				m.addNode(fmt.Sprint(index % testCase.domainCount))
 			}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 	"sort"
 
@@ -15,12 +16,12 @@ import (
 // slotLocation relates a descriptor's bounds to a layout. It is cached because an idle node plans for every range that
 // it leads.
 type slotLocation struct {
-	descriptor *kv.RangeDescriptor
-	layout     *layout
-	groupIndex int
-	// splitKey is a boundary of slots strictly inside the range, or nil. It separates two groups if crossesGroups.
-	splitKey      []byte
-	crossesGroups bool
+	descriptor            *kv.RangeDescriptor
+	layout                *layout
+	groupIndex, cellIndex int
+	// splitKey is a boundary of slots strictly inside the range, or nil. It separates two cells if crossesCells.
+	splitKey     []byte
+	crossesCells bool
 	// isEndProtected means that no merge removes the range's end.
 	isEndProtected bool
 	// isWithinDatabase means that the range holds no key outside one database, and isWholeDatabase that it holds all of it.
@@ -56,14 +57,14 @@ func computeLocation(config Config, current *layout, descriptor *kv.RangeDescrip
 	endSlot := searchSlots(span.End, current.SlotCount)
 	firstSlot, lastSlot := max(0, searchSlots(keys.MakeSuccessor(span.Start), current.SlotCount)-1), max(0, endSlot-1)
 	firstRun, lastRun := current.findRun(firstSlot), current.findRun(lastSlot)
-	location.groupIndex = current.Runs[firstRun].GroupIndex
+	location.groupIndex, location.cellIndex = current.Runs[firstRun].GroupIndex, current.Runs[firstRun].CellIndex
 	location.isEndProtected = bytes.Equal(span.End, keys.DatabasesSpan.Start) || bytes.Equal(span.End, keys.DatabasesSpan.End) ||
 		config.RangesPerNode > 0 && bytes.Equal(span.End, keys.MakeHashBoundary(endSlot%current.SlotCount, current.SlotCount))
 	switch {
 	case config.RangesPerNode < 0:
 	case firstRun < lastRun:
 		location.splitKey = keys.MakeHashBoundary(current.Runs[(firstRun+lastRun+1)/2].FirstSlot, current.SlotCount)
-		location.crossesGroups = true
+		location.crossesCells = true
 	case firstSlot < lastSlot:
 		location.splitKey = keys.MakeHashBoundary((firstSlot+lastSlot+1)/2, current.SlotCount)
 	}
@@ -98,7 +99,7 @@ func (p *planner) getGroup(led *ledRange) []kv.NodeID {
 	return listVoters(led.descriptor)
 }
 
-// planRelocation takes one step toward a range's group. The leadership moves first, so that a node of the group, which
+// planRelocation takes one step toward a range's group and cell. The leadership moves first, so that a node of the group, which
 // knows the loads there, chooses the other replicas. planRepair removes the surplus ones.
 func (p *planner) planRelocation(led *ledRange) *action {
 	if !p.hasCurrentLayout() || p.now < led.mergingUntil {
@@ -106,30 +107,33 @@ func (p *planner) planRelocation(led *ledRange) *action {
 	}
 	group, voters := p.getGroup(led), listVoters(led.descriptor)
 	outside := subtractNodes(voters, group)
-	if len(outside) == 0 || len(voters) > p.topology.getReplicaTarget(p.config, led.descriptor) {
+	if len(voters) > p.topology.getReplicaTarget(p.config, led.descriptor) {
 		return nil
 	}
-	planned := &action{kind: actionChangeReplicas, reason: reasonRelocation}
+	planned := &action{kind: actionChangeReplicas, target: p.findMissingCellNode(led), reason: reasonRelocation}
+	if len(outside) == 0 && planned.target == 0 {
+		return nil
+	}
 	if !slices.Contains(group, p.localID) {
 		if followers := subtractNodes(p.listAvailableFollowers(led), outside); len(followers) > 0 {
 			return &action{kind: actionTransfer, target: slices.MinFunc(followers, p.compareScores), reason: reasonRelocation}
 		}
 		planned.source = p.localID
 	}
-	planned.target = p.chooseTarget(led, group, func(target kv.NodeID) bool {
+	planned.target = cmp.Or(planned.target, p.chooseTarget(led, group, func(target kv.NodeID) bool {
 		return slices.ContainsFunc(outside, func(source kv.NodeID) bool { return p.keepsDiversity(voters, source, target) })
-	})
+	}))
 	if planned.target == 0 {
 		return nil
 	}
 	return planned
 }
 
-// planSlotSplit splits a range that is in its group, or cannot move there. In that case only the keys of other groups
+// planSlotSplit splits a range that is in its group, or cannot move there. In that case only the keys of other cells
 // are split off, so that they can leave.
 func (p *planner) planSlotSplit(led *ledRange) *action {
 	location := p.locateRange(led)
-	if !p.hasCurrentLayout() || location.splitKey == nil || !location.crossesGroups && location.groupIndex != p.localGroupIndex {
+	if !p.hasCurrentLayout() || location.splitKey == nil || !location.crossesCells && location.groupIndex != p.localGroupIndex {
 		return nil
 	}
 	return &action{kind: actionSplit, keys: [][]byte{location.splitKey}}

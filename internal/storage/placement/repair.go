@@ -82,15 +82,18 @@ func (p *planner) listStayingVoters(voters []kv.NodeID) []kv.NodeID {
 	})
 }
 
-// planHandover moves the leadership to the least loaded available follower, preferably in the range's group.
+// planHandover moves the leadership to the least loaded available follower, preferably in the range's cell or group.
 func (p *planner) planHandover(led *ledRange) *action {
 	followers := p.listAvailableFollowers(led)
 	if len(followers) == 0 {
 		return nil
 	}
-	group := p.getGroup(led)
+	group, members := p.getGroup(led), p.getCell(led)
+	rankNode := func(nodeID kv.NodeID) int {
+		return countIf(slices.Contains(group, nodeID)) + countIf(slices.Contains(members, nodeID))
+	}
 	target := slices.MinFunc(followers, func(a, b kv.NodeID) int {
-		return cmp.Or(countIf(slices.Contains(group, b))-countIf(slices.Contains(group, a)), p.compareScores(a, b))
+		return cmp.Or(rankNode(b)-rankNode(a), p.compareScores(a, b))
 	})
 	return &action{kind: actionTransfer, target: target, reason: reasonRequired}
 }
@@ -105,6 +108,7 @@ func (p *planner) findLeastUseful(led *ledRange, candidates, voters []kv.NodeID)
 			countIf(mergeTarget != nil && !hasReplica(mergeTarget.Left, nodeID)),
 			countIf(p.usesDomain(others, nodeID)),
 			countIf(!slices.Contains(group, nodeID)),
+			countIf(!slices.Contains(p.listRequiredNodes(led), nodeID)),
 			countIf(nodeID != p.localID),
 			p.getLoad(nodeID).ReplicaCount,
 		}
@@ -152,9 +156,12 @@ func (p *planner) planAlignment(led *ledRange) *action {
 	return nil
 }
 
-// chooseRepairTarget prefers the range's group, and then the groups that follow it, which keeps the peers of a node few
+// chooseRepairTarget prefers the range's cell and group, and then the groups that follow it, which keeps the peers of a node few
 // even while its group lacks healthy nodes.
 func (p *planner) chooseRepairTarget(led *ledRange, isAcceptable func(kv.NodeID) bool) kv.NodeID {
+	if target := p.chooseTarget(led, p.listRequiredNodes(led), isAcceptable); target != 0 {
+		return target
+	}
 	groups, groupIndex := p.layout.Groups, p.getGroupIndex(led)
 	for offset := range groups {
 		if target := p.chooseTarget(led, groups[(groupIndex+offset)%len(groups)], isAcceptable); target != 0 {

@@ -75,6 +75,6 @@ func (c *Controller) handleTransfer(ctx context.Context, key []byte, target kv.N
 	if led == nil {
 		return control.None{}, control.ErrNotLeader
 	}
-	err = c.executeAction(ctx, led, &action{kind: actionTransfer, descriptor: descriptor, target: target, reason: reasonRequired})
+	err = c.executeAction(ctx, led, &action{kind: actionTransfer, descriptor: descriptor, target: target, reason: reasonOperator})
 	return control.None{}, c.translateError(ctx, descriptor, err)
 }

@@ -59,6 +59,7 @@ func (m *model) requireGrouped(event string) (movesPerReplica float64) {
 	for _, led := range m.ranges[1:] {
 		require.Empty(m.t, subtractNodes(listVoters(led.descriptor), m.layout.Groups[m.layout.findGroup(led.leaderID)]), event)
 	}
+	m.requireCells()
 	result := m.measureBalance()
 	movesPerReplica = float64(m.addedReplicaCount) / float64(result.totalReplicaCount)
 	m.t.Logf("%s: %d nodes, %d ranges, %v, %.2f moves per replica, %d to %d replicas with a peak of %d, up to %d peers, "+

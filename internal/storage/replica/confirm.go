@@ -59,8 +59,6 @@ type confirmPeer struct {
 	isLive bool
 	// lateCheck is the check at which the peer was last found slow, so the least is asked first.
 	lateCheck int
-	// rank breaks ties.
-	rank uint64
 	// inflightID is the request that holds back the queued rounds, or zero.
 	inflightID   uint64
 	lastSendTime time.Duration
@@ -111,7 +109,7 @@ func (c *confirmer) initialize(store *Store) {
 func (c *confirmer) getPeerLocked(nodeID kv.NodeID) *confirmPeer {
 	peer := c.peers[nodeID]
 	if peer == nil {
-		peer = &confirmPeer{nodeID: nodeID, rank: c.store.rankNode(nodeID)}
+		peer = &confirmPeer{nodeID: nodeID}
 		c.peers[nodeID] = peer
 	}
 	return peer
@@ -198,14 +196,14 @@ func (c *confirmer) appendVoterPeersLocked(peers []*confirmPeer, descriptor *kv.
 		}
 	}
 	// The order is the same for all ranges, so that their confirmations share messages.
-	slices.SortFunc(peers, compareConfirmPeers)
+	slices.SortFunc(peers, c.comparePeers)
 	return peers
 }
 
 // selectQuorum returns the shortest prefix of the other voters that forms a majority with this node.
 func selectQuorum(peers []*confirmPeer) []*confirmPeer { return peers[:(len(peers)+1)/2] }
 
-func compareConfirmPeers(a, b *confirmPeer) int {
+func (c *confirmer) comparePeers(a, b *confirmPeer) int {
 	switch {
 	case a.isLive && !b.isLive:
 		return -1
@@ -214,7 +212,7 @@ func compareConfirmPeers(a, b *confirmPeer) int {
 	case a.lateCheck != b.lateCheck:
 		return a.lateCheck - b.lateCheck
 	}
-	return cmp.Compare(a.rank, b.rank)
+	return cmp.Compare(c.store.rankNode(a.nodeID), c.store.rankNode(b.nodeID))
 }
 
 // sendRequestLocked sends a peer's queued rounds, unless a request is in flight.

@@ -88,9 +88,3 @@ func (s *Store) isNonQuorumFollower(leader *replica, followerID uint64) bool {
 	})
 	return margin > 0
 }
-
-// rankNode orders the peers for all ranges alike, so that their messages share batches. The order is random and differs
-// between nodes, so that they do not all prefer the same peer. Any goroutine may call it.
-func (s *Store) rankNode(nodeID kv.NodeID) uint64 {
-	return (uint64(nodeID) ^ s.bootID>>32) * (s.bootID | 1)
-}

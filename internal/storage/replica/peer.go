@@ -62,6 +62,7 @@ type peerTable struct {
 	// isMembershipStale means that a descriptor has changed since sharesRange was computed.
 	isMembershipStale bool
 	statuses          atomic.Pointer[[]PeerStatus]
+	followerOrder     atomic.Pointer[[]kv.NodeID]
 	// heartbeatTick and heartbeatDiskVersion are those of the last periodic heartbeat.
 	heartbeatTick        int
 	heartbeatDiskVersion diskVersion

@@ -7,7 +7,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -53,13 +52,13 @@ type Cluster struct {
 	Admin *adminapi.Client
 	// Network opens the SQL and HTTP connections. NewCluster sets it to network.System.
 	Network network.Network
-	// NodesPerDatabase, if positive, limits Connect to that many query nodes for each database.
-	NodesPerDatabase int
 	// HTTPEndpoints is empty until SetHTTPURLs.
 	HTTPEndpoints []HTTPEndpoint
 	// configs has one template per query node.
 	configs         []*pgconn.Config
 	connectionCount atomic.Uint64
+	steering        Steering
+	affinityMap     adminapi.AffinityMap
 }
 
 // NewCluster returns the cluster whose query nodes listen on sqlAddresses. A nil tlsConfig means plaintext.
@@ -129,12 +128,12 @@ func (c *Cluster) DeleteDatabase(ctx context.Context, name string) error {
 // Connect implements Target. Like a load balancer, it takes the query nodes in turn and skips those that refuse the
 // TCP connection.
 func (c *Cluster) Connect(ctx context.Context, name string) (*Connection, error) {
-	firstIndex := int(c.connectionCount.Add(1) % uint64(len(c.configs)))
-	if c.NodesPerDatabase > 0 {
-		firstIndex = int(crc32.ChecksumIEEE([]byte(name))>>1) + rand.IntN(c.NodesPerDatabase)
+	if c.steering.Balancer != "" {
+		return c.connectToBalancer(ctx, name)
 	}
+	firstIndex := c.ChooseNode(name)
 	for attempt := 1; ; attempt++ {
-		connection, err := c.ConnectToNode(ctx, (firstIndex+attempt)%len(c.configs), name)
+		connection, err := c.ConnectToNode(ctx, (firstIndex+attempt-1)%len(c.configs), name)
 		networkError, ok := errors.AsType[*net.OpError](err)
 		if !ok || networkError.Op != "dial" || attempt == len(c.configs) {
 			return connection, err
@@ -144,7 +143,10 @@ func (c *Cluster) Connect(ctx context.Context, name string) (*Connection, error)
 
 // ConnectToNode connects through the query node at nodeIndex of the SQL addresses.
 func (c *Cluster) ConnectToNode(ctx context.Context, nodeIndex int, name string) (*Connection, error) {
-	config := *c.configs[nodeIndex]
+	return c.connectWithTemplate(ctx, *c.configs[nodeIndex], name)
+}
+
+func (c *Cluster) connectWithTemplate(ctx context.Context, config pgconn.Config, name string) (*Connection, error) {
 	config.Database, config.User, config.Password = name, name, c.Admin.DerivePassword(name)
 	return connect(ctx, c.Network, config)
 }

@@ -33,8 +33,10 @@ class Balancer:
             self.cluster.restart_node(node)
         for port in self.node_http_ports:
             wait_until(lambda: self.is_serving(port), description=f"query node at port {port}")
-        sql_servers = "".join(f"    server q{index} {address} track http/q{index}\n" for index, address in enumerate(self.cluster.info["sql_addrs"]))
-        http_servers = "".join(f"    server q{index} 127.0.0.1:{port}\n" for index, port in enumerate(self.node_http_ports))
+        addresses, map_path = self.cluster.info["sql_addrs"], pathlib.Path(self.cluster.directory, "haproxy.map")
+        map_path.write_text(wait_until(self.generate_map, description="map of all query nodes"))
+        sql_servers = "".join(f"    server {address} {address} track http/{address}\n" for address in addresses)
+        http_servers = "".join(f"    server {address} 127.0.0.1:{port}\n" for address, port in zip(addresses, self.node_http_ports, strict=True))
         config = CONFIG_PATH.read_text()
         for pattern, replacement in ((r"( +server .*:5432.*\n)+", sql_servers), (r"( +server .*:5433\n)+", http_servers), (r"maxconn \d+", "maxconn 400")):
             config = re.sub(pattern, replacement, config)
@@ -43,7 +45,7 @@ class Balancer:
         with open(os.path.join(self.cluster.directory, "haproxy.log"), "ab") as log:
             self.process = subprocess.Popen(["haproxy", "-f", config_path], stdout=log, stderr=log, env={
                 **os.environ, "SQL_ADDRESS": f"127.0.0.1:{self.sql_port}", "HTTP_ADDRESS": f"127.0.0.1:{self.http_port}",
-                "SCRIPT_FILE": str(CONFIG_PATH.with_suffix(".lua")),
+                "SCRIPT_FILE": str(CONFIG_PATH.with_suffix(".lua")), "MAP_FILE": str(map_path),
                 "AFFINITY_ADDRESS": f"127.0.0.1:{affinity_ports}", "CERTIFICATE_FILE": self.certificate_path, "CA_FILE": self.certificate_path})
         wait_until(lambda: self.is_serving(self.http_port), description="HAProxy")
         return self
@@ -51,6 +53,12 @@ class Balancer:
     def __exit__(self, *_):
         self.process.kill()
         self.process.wait()
+
+    def generate_map(self):
+        """Returns the output of `baltradb node map`, or None unless it names every query node."""
+        output = subprocess.run([BALTRADB, "node", "map", "--admin-url", f"https://127.0.0.1:{self.node_http_ports[0]}", "--admin-token",
+                                 self.cluster.info["admin_token"], "--tls-ca-file", self.certificate_path], capture_output=True, text=True).stdout
+        return output if all(address in output for address in self.cluster.info["sql_addrs"]) else None
 
     def is_serving(self, port):
         with contextlib.suppress(OSError, http.client.HTTPException), contextlib.closing(self.connect_http(port)) as connection:
