@@ -79,7 +79,7 @@ func startBalancedCluster(t *testing.T) balancedCluster {
 
 	content, err := os.ReadFile("../../deploy/haproxy.cfg")
 	require.NoError(t, err)
-	for pattern, replacement := range map[string]string{`( +server .*:5432.*\n)+`: sqlServers, `( +server .*:5433\n)+`: httpServers, `maxconn \d+`: "maxconn 400"} {
+	for pattern, replacement := range map[string]string{`( +server .* track .*\n)+`: sqlServers, `( +server .*:5433\n)+`: httpServers, `maxconn \d+`: "maxconn 400"} {
 		content = regexp.MustCompile(pattern).ReplaceAll(content, []byte(replacement))
 	}
 	configFile := filepath.Join(directory, "haproxy.cfg")

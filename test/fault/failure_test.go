@@ -126,8 +126,16 @@ func TestNodeWithOldDiskJoinsUnderNewID(t *testing.T) {
 	require.Len(t, setAside, 1)
 }
 
-func TestDeadNodeIsRepairedAndRejoins(t *testing.T) {
-	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 4, StorageFlags: []string{"--dead-node-timeout=2s"}})
+// runWithAndWithoutCells passes a storage flag, and the leaderships that every node then gets. With cells, only primaries need any.
+func runWithAndWithoutCells(t *testing.T, run func(t *testing.T, flag string, minLeaderCount int)) {
+	t.Run("cells", func(t *testing.T) { run(t, "--primary-ru-per-second=0", 0) })
+	t.Run("spread leaderships", func(t *testing.T) { run(t, "--primary-ru-per-second=-1", 2) })
+}
+
+func TestDeadNodeIsRepairedAndRejoins(t *testing.T) { runWithAndWithoutCells(t, checkRepairAndRejoin) }
+
+func checkRepairAndRejoin(t *testing.T, flag string, minLeaderCount int) {
+	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 4, StorageFlags: []string{"--dead-node-timeout=2s", flag}})
 	ledgers := startLedgers(t, cluster)
 	node := cluster.FindLeader(t, ledgers[0].database.Name)
 	node.Kill()
@@ -135,21 +143,26 @@ func TestDeadNodeIsRepairedAndRejoins(t *testing.T) {
 	requireHealthy(t, cluster)
 
 	cluster.Restart(t, node)
-	waitForNode(t, cluster, "the node leads ranges again", func(listed adminapi.Node) bool {
-		return listed.NodeID == node.NodeID && listed.LeaderCount > 1
+	rangeCount := getStatus(t, cluster).RangeCount
+	waitForNode(t, cluster, "the node has its share again", func(listed adminapi.Node) bool {
+		return listed.NodeID == node.NodeID && listed.ReplicaCount > rangeCount/3 && listed.LeaderCount >= minLeaderCount
 	})
 	ledgers.apply(t, (*ledger).verifyWithoutErrors)
 	requireHealthy(t, cluster)
 }
 
 func TestNewNodeIsFilledAndDrainedNodeIsEmptied(t *testing.T) {
-	cluster := harness.StartCluster(t, harness.Options{})
+	runWithAndWithoutCells(t, checkFillAndDrain)
+}
+
+func checkFillAndDrain(t *testing.T, flag string, minLeaderCount int) {
+	cluster := harness.StartCluster(t, harness.Options{StorageFlags: []string{flag}})
 	ledgers := startLedgers(t, cluster)
 	added, err := cluster.AddStorageNode()
 	require.NoError(t, err)
 	rangeCount := getStatus(t, cluster).RangeCount
 	waitForNode(t, cluster, "the new node has its share", func(listed adminapi.Node) bool {
-		return listed.Address == added.Address && listed.ReplicaCount > rangeCount/2 && listed.LeaderCount > 1
+		return listed.Address == added.Address && listed.ReplicaCount > rangeCount/2 && listed.LeaderCount >= minLeaderCount
 	})
 
 	drained := cluster.StorageNodes[0]

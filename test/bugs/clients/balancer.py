@@ -38,7 +38,7 @@ class Balancer:
         sql_servers = "".join(f"    server {address} {address} track http/{address}\n" for address in addresses)
         http_servers = "".join(f"    server {address} 127.0.0.1:{port}\n" for address, port in zip(addresses, self.node_http_ports, strict=True))
         config = CONFIG_PATH.read_text()
-        for pattern, replacement in ((r"( +server .*:5432.*\n)+", sql_servers), (r"( +server .*:5433\n)+", http_servers), (r"maxconn \d+", "maxconn 400")):
+        for pattern, replacement in ((r"( +server .* track .*\n)+", sql_servers), (r"( +server .*:5433\n)+", http_servers), (r"maxconn \d+", "maxconn 400")):
             config = re.sub(pattern, replacement, config)
         config_path = pathlib.Path(self.cluster.directory, "haproxy.cfg")
         config_path.write_text(config)
