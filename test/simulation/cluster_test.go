@@ -36,6 +36,9 @@ var dataDirectory = filepath.Join(os.TempDir(), "data")
 // cluster is a set of nodes, each on its own machine.
 type cluster struct {
 	*simulation
+	// snapshotBytesPerSecond is zero for the production default.
+	snapshotBytesPerSecond int
+
 	settings                 settings
 	identity                 control.Identity
 	backupURL                string
@@ -138,7 +141,8 @@ func (c *cluster) runStorageNode(target *node, process *machine.Process) error {
 		CacheSize: c.settings.CacheSize, Placement: c.settings.Placement, Backup: c.makeBackupConfig(process),
 		AdjustStoreConfig: func(config *replica.Config) {
 			config.LogSegmentBytes, config.MinBulkBytes = c.settings.LogSegmentBytes, c.settings.MinBulkBytes
-			config.SnapshotChunkBytes = c.settings.SnapshotChunkBytes
+			config.SnapshotChunkBytes, config.SnapshotTableBytes = c.settings.SnapshotChunkBytes, 8*c.settings.SnapshotChunkBytes
+			config.SnapshotBytesPerSecond = c.snapshotBytesPerSecond
 			if c.settings.DisablesInlineTasks {
 				config.TryRunAfterHandlers = nil
 			}
