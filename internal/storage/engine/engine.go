@@ -77,6 +77,9 @@ type Engine struct {
 	failure *failureState
 	monitor *monitoredFS
 
+	// splitKeys holds the arguments of the running calls of SplitTablesAt, as strings.
+	splitKeys sync.Map
+
 	scrubbedBytes atomic.Int64
 	// cleanInspectionCounts belongs to LocateDamage, and is keyed by path.
 	cleanInspectionCounts map[string]int
@@ -109,6 +112,7 @@ func Open(options Options) (*Engine, error) {
 	engine.monitor = &monitoredFS{FS: options.FS, failure: engine.failure}
 	options.FS = engine.monitor
 	engine.options = makePebbleOptions(options, engine.failure)
+	engine.options.Experimental.SpanPolicyFunc = engine.findTableEnd
 	scheduler := newCompactionScheduler()
 	engine.options.Experimental.CompactionScheduler = scheduler
 	var compactionErrors sync.Map
@@ -178,7 +182,6 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
 	// Without a write-ahead log, an ingestion that is queued behind the memtables would not be durable on return.
 	result.Experimental.DisableIngestAsFlushable = func() bool { return true }
-	result.Experimental.SpanPolicyFunc = findTableBoundary
 	result.EnsureDefaults()
 	return result
 }
@@ -267,14 +270,22 @@ func (e *Engine) Flush() error {
 	}
 }
 
-// CreateTable creates a table file for ingestion. Closing the writer syncs it.
-func (e *Engine) CreateTable(path string) (*sstable.Writer, error) {
+// CreateTableFile creates the file of a table for ingestion.
+func (e *Engine) CreateTableFile(path string) (vfs.File, error) {
 	file, err := e.options.FS.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return nil, err
 	}
 	// Syncing as it grows keeps one large sync from delaying the Raft log's.
-	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync})
+	return vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: e.options.BytesPerSync}), nil
+}
+
+// CreateTable creates a table file for ingestion. Closing the writer syncs it.
+func (e *Engine) CreateTable(path string) (*sstable.Writer, error) {
+	file, err := e.CreateTableFile(path)
+	if err != nil {
+		return nil, err
+	}
 	return sstable.NewWriter(objstorageprovider.NewFileWritable(file), e.options.MakeWriterOptions(0, e.DB.TableFormat())), nil
 }
 

@@ -51,7 +51,11 @@ func (e *Engine) getTablePath(table *pebble.SSTableInfo) string {
 // readTable calls visit with a reader that bypasses the block cache and the page cache, so that it observes the disk and
 // evicts nothing.
 func (e *Engine) readTable(table *pebble.SSTableInfo, afterRead func(byteCount int) error, visit func(*sstable.Reader) error) error {
-	file, err := e.FS.Open(e.getTablePath(table))
+	return e.readTableFile(e.getTablePath(table), afterRead, visit)
+}
+
+func (e *Engine) readTableFile(path string, afterRead func(byteCount int) error, visit func(*sstable.Reader) error) error {
+	file, err := e.FS.Open(path)
 	if err != nil {
 		return err
 	}

@@ -63,7 +63,7 @@ func (s *Store) createCheckpoint(checkpoint *Checkpoint) error {
 	}
 	engine := s.config.Engine
 	path, temporaryPath := s.getCheckpointPaths(checkpoint)
-	storedSpans, listError := s.listClearedSpans(checkpoint.Descriptor.Span)
+	storedSpans, listError := listClearedSpans(engine.DB, checkpoint.Descriptor.Span)
 	spans := []pebble.CheckpointSpan{{Start: checkpointPrefix, End: keys.MakePrefixEnd(checkpointPrefix)}}
 	for _, stored := range storedSpans {
 		spans = append(spans, pebble.CheckpointSpan{Start: stored.Start, End: stored.End})

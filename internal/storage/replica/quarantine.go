@@ -103,8 +103,8 @@ func (s *Store) quarantineDamage(r *replica) error {
 
 // listClearedSpans returns the stored spans that a deletion of span must cover. If corruption hides some, it covers every kind of
 // durable space, and leaves the history to expire.
-func (s *Store) listClearedSpans(span keys.Span) ([]keys.Span, error) {
-	storedSpans, err := listStoredSpans(s.config.Engine.DB, keys.ReplicatedSpaces, span)
+func listClearedSpans(reader pebble.Reader, span keys.Span) ([]keys.Span, error) {
+	storedSpans, err := listStoredSpans(reader, keys.ReplicatedSpaces, span)
 	if !pebble.IsCorruptionError(err) {
 		return storedSpans, err
 	}

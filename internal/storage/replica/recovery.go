@@ -39,7 +39,7 @@ func (s *Store) recoverState() error {
 	if s.log.GetMetadata() == nil && slices.ContainsFunc(states, func(state rangeState) bool { return state.appliedIndex > initialIndex }) {
 		return fmt.Errorf("%w: it is empty or missing, but the engine has applied entries", raftlog.ErrCorrupt)
 	}
-	if err := errors.Join(err, s.resetSnapshotDirectory(), s.recoverBootRecords()); err != nil {
+	if err := errors.Join(err, s.resetSnapshotDirectory(), s.undoInterruptedIngestions(), s.recoverBootRecords()); err != nil {
 		return err
 	}
 	for _, state := range states {

@@ -3,6 +3,8 @@ package replica
 import (
 	"errors"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -149,9 +151,13 @@ func (s *Store) suspendReplica(r *replica) {
 
 // clearSpan adds the deletion of a span, in every replicated space, to the batch.
 func (s *Store) clearSpan(span keys.Span) error {
-	storedSpans, err := s.listClearedSpans(span)
+	return addSpanDeletion(s.config.Engine.DB, s.applier.batch, span)
+}
+
+func addSpanDeletion(reader pebble.Reader, batch *pebble.Batch, span keys.Span) error {
+	storedSpans, err := listClearedSpans(reader, span)
 	for _, stored := range storedSpans {
-		err = errors.Join(err, s.applier.batch.DeleteRange(stored.Start, stored.End, nil))
+		err = errors.Join(err, batch.DeleteRange(stored.Start, stored.End, nil))
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -57,6 +58,10 @@ func (d *snapshotData) addMessage(message []byte) (result messageResult, err err
 	d.chunk = append(d.chunk, part...)
 	if isPartial || err != nil {
 		return result, err
+	} else if d.copiesTables {
+		result, err = d.addTableChunk(d.chunk)
+		d.chunk, d.chunkCount = d.chunk[:0], d.chunkCount+1
+		return result, err
 	}
 	d.buffered = append(d.buffered, d.chunk)
 	if d.chunkCount++; d.chunkCount <= maxBufferedChunkCount && d.TableNames == nil {
@@ -71,13 +76,19 @@ func (d *snapshotData) addMessage(message []byte) (result messageResult, err err
 	}
 	d.buffered, d.chunk = nil, d.chunk[:0]
 	if !result.isLast && d.unsavedBytes >= d.maxTableBytes {
+		if err := d.finishTableAt(keys.MakeSuccessor(d.lastKey)); err != nil {
+			return result, err
+		}
 		result.encodedPoint, err = d.saveResumePoint()
 	}
 	return result, err
 }
 
 // install atomically and durably replaces the keys of clearedSpan by the snapshot, and applies writes.
-func (d *snapshotData) install(writes []localWrite) error {
+func (d *snapshotData) install(ctx context.Context, offer *snapshotOffer, writes []localWrite) error {
+	if d.copiesTables {
+		return d.ingestLayers(ctx, offer, writes)
+	}
 	oldSpans, err := listStoredSpans(d.engine.DB, keys.ReplicatedSpaces, d.ClearedSpan)
 	if err != nil {
 		return err

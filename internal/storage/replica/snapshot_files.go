@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/storage/engine"
@@ -25,7 +26,9 @@ type snapshotFiles struct {
 	// streamID keeps the names of the tables apart from those that an earlier stream wrote after the resumePoint.
 	streamID uint64
 
-	// writer writes the open table, or is nil.
+	// The open table is written by file if copiesTables is set, and otherwise by writer. Both may be nil.
+	copiesTables                bool
+	file                        vfs.File
 	writer                      *sstable.Writer
 	lastKey                     []byte
 	unsavedBytes, maxTableBytes int
@@ -45,13 +48,17 @@ func (f *snapshotFiles) hasAllTables() bool {
 	})
 }
 
-func (f *snapshotFiles) startTable() (err error) {
-	if err := errors.Join(f.finishTable(), f.engine.FS.MkdirAll(f.directory, 0o700)); err != nil {
-		return err
-	}
+func (f *snapshotFiles) addTablePath() (string, error) {
 	name := fmt.Sprintf("%016x-%d.sst", f.streamID, len(f.TableNames))
 	f.TableNames = append(f.TableNames, name)
-	f.writer, err = f.engine.CreateTable(f.engine.FS.PathJoin(f.directory, name))
+	return f.engine.FS.PathJoin(f.directory, name), f.engine.FS.MkdirAll(f.directory, 0o700)
+}
+
+func (f *snapshotFiles) startTable() error {
+	path, err := f.addTablePath()
+	if err = errors.Join(err, f.finishTable()); err == nil {
+		f.writer, err = f.engine.CreateTable(path)
+	}
 	return err
 }
 
@@ -110,9 +117,9 @@ func (f *snapshotFiles) set(key, value []byte) error {
 	return f.writer.Set(key, value)
 }
 
-// saveResumePoint requires that the argument of the last call of set is still valid.
+// saveResumePoint requires that no table is open.
 func (f *snapshotFiles) saveResumePoint() (encoded []byte, err error) {
-	f.unsavedBytes, err = 0, f.finishTableAt(keys.MakeSuccessor(f.lastKey))
+	f.unsavedBytes = 0
 	for _, path := range []string{f.directory, f.engine.FS.PathDir(f.directory), f.engine.Directory} {
 		directory, openError := f.engine.FS.OpenDir(path)
 		if openError != nil {
@@ -149,7 +156,12 @@ func (f *snapshotFiles) ingest(oldSpans []keys.Span, writes []localWrite) (err e
 	return f.engine.DB.Ingest(context.Background(), f.listPaths())
 }
 
-func (f *snapshotFiles) discardOpenTable() { _ = f.finishTable() }
+func (f *snapshotFiles) discardOpenTable() {
+	_ = f.finishTable()
+	if f.file != nil {
+		_, f.file = f.file.Close(), nil
+	}
+}
 
 // discard removes the files that an ingestion has not consumed. Any that it cannot remove expire after the next start.
 func (f *snapshotFiles) discard() {

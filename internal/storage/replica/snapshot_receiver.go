@@ -20,7 +20,9 @@ type snapshotOffer struct {
 	leaderID, followerID kv.ReplicaID
 	term, historyFloor   uint64
 	state                rangeState
-	resumePoint          *resumePoint
+	// hasTables means that the chunks hold table files, not keys.
+	hasTables   bool
+	resumePoint *resumePoint
 }
 
 func (o *snapshotOffer) append(buffer []byte) []byte {
@@ -28,14 +30,14 @@ func (o *snapshotOffer) append(buffer []byte) []byte {
 		buffer = codec.AppendUint(buffer, field)
 	}
 	point, _ := json.Marshal(o.resumePoint)
-	return append(o.state.appendState(buffer), point...)
+	return append(codec.AppendBool(o.state.appendState(buffer), o.hasTables), point...)
 }
 
 func readSnapshotOffer(decoder *codec.Decoder) snapshotOffer {
 	return snapshotOffer{
 		id: decoder.ReadUint(), leaderID: kv.ReplicaID(decoder.ReadUint()), followerID: kv.ReplicaID(decoder.ReadUint()),
 		term: decoder.ReadUint(), historyFloor: decoder.ReadUint(),
-		state: rangeState{readStructure(decoder), readProgress(decoder)}, resumePoint: readResumePoint(decoder),
+		state: rangeState{readStructure(decoder), readProgress(decoder)}, hasTables: decoder.ReadBool(), resumePoint: readResumePoint(decoder),
 	}
 }
 
@@ -129,6 +131,9 @@ func (s *Store) planInstallation(from kv.NodeID, offer *snapshotOffer) (installP
 	if !r.isQuarantined && (state.appliedIndex <= r.appliedIndex || r.log.HasEntry(state.appliedIndex, state.appliedTerm)) {
 		s.acknowledgeState(r, offer.leaderID, offer.term, state.appliedIndex, state.appliedTerm)
 		return installPlan{}, snapshotDone
+	}
+	if offer.hasTables && r.isInitialized() {
+		return installPlan{}, snapshotNeedsKeys
 	}
 	// A merge that this node has confirmed needs the frozen replica at any moment.
 	if s.mayBeAbsorbed(r) {
@@ -246,7 +251,7 @@ func (s *Store) startInstallation(incoming *incomingSnapshot) {
 	s.readInBackground(func() error {
 		if err := s.createCheckpoint(checkpoint); err != nil {
 			return err
-		} else if err := incoming.data.install(writes); err != nil {
+		} else if err := incoming.data.install(s.lifetime, &incoming.snapshotOffer, writes); err != nil {
 			return fmt.Errorf("install a snapshot of range %d: %w", plan.replica.rangeID, err)
 		}
 		return nil

@@ -32,10 +32,12 @@ type snapshotState struct {
 	expiryTicks btree.Map[string, int]
 }
 
-// resumePoint describes durable tables that replace every stored key below NextKey.
+// resumePoint describes durable tables that replace every stored key below NextKey, or else the first of the sender's tables
+// with their Layers.
 type resumePoint struct {
 	DirectoryName string       `json:"directory_name"`
 	TableNames    []string     `json:"table_names"`
+	Layers        []int        `json:"layers"`
 	Spaces        []keys.Space `json:"spaces"`
 	NextKey       []byte       `json:"next_key"`
 	ClearedSpan   keys.Span    `json:"cleared_span"`
@@ -76,7 +78,7 @@ func (s *Store) openSnapshotFiles(offer *snapshotOffer, clearedSpan keys.Span) *
 		s.config.Logger.Info("resuming a snapshot", "range_id", offer.state.descriptor.RangeID, "table_count", len(point.TableNames))
 	}
 	return &snapshotFiles{
-		resumePoint: point, engine: s.config.Engine, streamID: offer.id, maxTableBytes: s.config.SnapshotTableBytes,
+		resumePoint: point, copiesTables: offer.hasTables, engine: s.config.Engine, streamID: offer.id, maxTableBytes: s.config.SnapshotTableBytes,
 		directory: s.config.Engine.FS.PathJoin(s.getSnapshotDirectory(), point.DirectoryName),
 	}
 }

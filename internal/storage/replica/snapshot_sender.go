@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"encoding/json"
 	"slices"
 
@@ -26,7 +27,8 @@ const (
 	snapshotWait                  // It is still working on the last message.
 	snapshotDone
 	snapshotRefused
-	snapshotUnknown // It has no stream with that ID.
+	snapshotUnknown   // It has no stream with that ID.
+	snapshotNeedsKeys // It cannot install table files.
 )
 
 // snapshotTarget is a follower for which Raft has asked for a snapshot.
@@ -42,8 +44,10 @@ type outgoingSnapshot struct {
 	snapshotTarget
 	nodeID kv.NodeID
 	// offer describes source, and has the ID of stream and the receiver's last resumePoint.
-	offer  snapshotOffer
+	offer snapshotOffer
+	// tables is nil for a stream of keys. Once they are linked, source is nil.
 	source *pebble.Snapshot
+	tables *tableSource
 	stream *snapshotStream
 	// patchCount is the store's when source was opened.
 	patchCount int64
@@ -112,6 +116,7 @@ func (s *Store) startSnapshot(target snapshotTarget, nodeID kv.NodeID) {
 	outgoing := &outgoingSnapshot{
 		snapshotTarget: target, nodeID: nodeID, source: s.openEngineSnapshot(), lastAnswerTick: s.tickCount, patchCount: s.GetPatchCount(),
 	}
+	outgoing.tables = s.beginTableExport(target.leader)
 	outgoing.offer = snapshotOffer{
 		leaderID: target.leader.id, followerID: target.followerID, term: target.term,
 		historyFloor: s.config.Application.GetHistoryFloor(), state: target.leader.rangeState,
@@ -122,14 +127,13 @@ func (s *Store) startSnapshot(target snapshotTarget, nodeID kv.NodeID) {
 
 func (s *Store) startStream(outgoing *outgoingSnapshot) {
 	offer := &outgoing.offer
-	offer.id = s.random.Uint64()
+	offer.id, offer.hasTables = s.random.Uint64(), outgoing.tables != nil
 	outgoing.stream = &snapshotStream{
 		reader:   snapshotReader{streamID: offer.id, span: offer.state.descriptor.Span},
 		messages: []snapshotMessage{{payload: offer.append(nil)}}, windowSize: 1, resendTicks: snapshotResendTicks,
 	}
-	if offer.resumePoint != nil {
-		outgoing.stream.reader.resumeKey = offer.resumePoint.NextKey
-	}
+	reader, point := &outgoing.stream.reader, cmp.Or(offer.resumePoint, new(resumePoint))
+	reader.resumeKey, reader.tables = point.NextKey, tableReader{tableSource: outgoing.tables, index: len(point.TableNames)}
 	s.advanceStream(outgoing)
 }
 
@@ -152,6 +156,9 @@ func (s *Store) handleSnapshotReply(payload *codec.Decoder) {
 		outgoing.stream.resendTicks = snapshotResendTicks
 	case reply == snapshotUnknown && outgoing.offer.resumePoint != nil:
 		s.startStream(outgoing)
+	case reply == snapshotNeedsKeys && outgoing.source != nil && !outgoing.isReading:
+		outgoing.tables = nil
+		s.startStream(outgoing)
 	default:
 		s.finishOutgoingSnapshot(outgoing, reply == snapshotDone)
 		s.startQueuedSnapshots()
@@ -166,12 +173,22 @@ func readResumePoint(payload *codec.Decoder) (point *resumePoint) {
 	return point
 }
 
+func (s *Store) closeSource(outgoing *outgoingSnapshot) {
+	if outgoing.source != nil {
+		s.closeEngineSnapshot(outgoing.source)
+		outgoing.source = nil
+	}
+}
+
 func (s *Store) finishOutgoingSnapshot(outgoing *outgoingSnapshot, isDone bool) {
 	if outgoing.isAborted = outgoing.isReading; outgoing.isAborted {
 		return
 	}
 	s.outgoingSnapshots = slices.DeleteFunc(s.outgoingSnapshots, func(other *outgoingSnapshot) bool { return other == outgoing })
-	s.closeEngineSnapshot(outgoing.source)
+	s.closeSource(outgoing)
+	if outgoing.tables != nil {
+		s.runInBackground(outgoing.tables.RemoveFiles, func() {})
+	}
 	switch {
 	case !outgoing.isNeeded():
 	case isDone:

@@ -15,7 +15,7 @@ import (
 // maxSnapshotWindow bounds the unacknowledged messages of a stream, and so its memory on both nodes.
 const maxSnapshotWindow = 16
 
-// snapshotStream is one attempt to send a snapshot, or its rest: an offer (number 0), then chunks of stored keys in order. A
+// snapshotStream is one attempt to send a snapshot, or its rest: an offer (number 0), then chunks of tables or of stored keys. A
 // chunk with a large value takes several messages. The receiver acknowledges a message once it has written it.
 type snapshotStream struct {
 	// reader belongs to the background task while the snapshot isReading.
@@ -80,6 +80,8 @@ func (s *Store) advanceStream(outgoing *outgoingSnapshot) {
 			if !isIntact || outgoing.patchCount != s.GetPatchCount() || outgoing.isAborted {
 				s.finishOutgoingSnapshot(outgoing, false)
 				return
+			} else if outgoing.tables != nil {
+				s.closeSource(outgoing)
 			}
 			stream.messages, stream.isRead = append(stream.messages, snapshotMessage{payload: payload}), stream.reader.isAtEnd()
 			s.advanceStream(outgoing)
@@ -104,13 +106,15 @@ type snapshotReader struct {
 	streamID, lastNumber uint64
 	span                 keys.Span
 	// resumeKey is the first stored key that the receiver lacks, or nil.
-	resumeKey []byte
+	resumeKey   []byte
+	tables      tableReader
+	isLastChunk bool
 	// remaining holds the stored keys that are still to be read, and unsent the rest of chunk.
 	remaining                 []keys.Span
 	chunk, unsent, compressed []byte
 }
 
-func (r *snapshotReader) isAtEnd() bool { return len(r.remaining) == 0 && len(r.unsent) == 0 }
+func (r *snapshotReader) isAtEnd() bool { return r.isLastChunk && len(r.unsent) == 0 }
 
 // makePayload returns the stream's ID, a number, whether the chunk continues, and a compressed part of it.
 func (r *snapshotReader) makePayload(source pebble.Reader, chunkBytes int) ([]byte, error) {
@@ -127,8 +131,12 @@ func (r *snapshotReader) makePayload(source pebble.Reader, chunkBytes int) ([]by
 	return append(codec.AppendBool(codec.AppendUint(codec.AppendUint(nil, r.streamID), r.lastNumber), len(r.unsent) > 0), r.compressed...), nil
 }
 
-// readChunk reads keys with values. The last chunk ends with an empty key.
-func (r *snapshotReader) readChunk(source pebble.Reader, chunkBytes int) error {
+// readChunk reads tables, or else keys with values. The last chunk of those ends with an empty key.
+func (r *snapshotReader) readChunk(source pebble.Reader, chunkBytes int) (err error) {
+	if r.tables.tableSource != nil {
+		r.chunk, r.isLastChunk, err = r.tables.appendChunk(r.chunk[:0], source, r.span, chunkBytes)
+		return err
+	}
 	if r.lastNumber == 0 {
 		storedSpans, err := listStoredSpans(source, keys.ReplicatedSpaces, r.span)
 		if err != nil {
@@ -154,6 +162,6 @@ func (r *snapshotReader) readChunk(source pebble.Reader, chunkBytes int) error {
 			return err
 		}
 	}
-	r.chunk = codec.AppendBytes(r.chunk, "")
+	r.chunk, r.isLastChunk = codec.AppendBytes(r.chunk, ""), true
 	return nil
 }

@@ -19,6 +19,7 @@ const (
 	recoveredKind  = 'r' // recoveryProgress in JSON, under range ID zero.
 	structureKind  = 'd' // rangeStructure.
 	epochKind      = 'e' // The recovery epoch, unless it is zero.
+	ingestionKind  = 'i' // ingestionRecord in JSON.
 	progressKind   = 'p' // rangeProgress.
 	quarantineKind = 'q' // A JSON object, while the replica's keys are corrupt. Only a snapshot deletes it.
 	tombstoneKind  = 't' // The least replica ID that this node may still create.

@@ -167,6 +167,12 @@ func (s *Store) Close() error {
 	for snapshot := range s.engineSnapshots {
 		err = errors.Join(err, snapshot.Close())
 	}
+	for _, outgoing := range s.outgoingSnapshots {
+		if outgoing.tables != nil {
+			// The next start removes what remains.
+			_ = outgoing.tables.RemoveFiles()
+		}
+	}
 	for _, incoming := range s.incomingSnapshots {
 		// The failure may be a full disk.
 		incoming.data.discardOpenTable()

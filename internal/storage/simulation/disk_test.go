@@ -11,6 +11,14 @@ type disk struct {
 	vfs.FS
 	// beforeLogSync may fail the sync, or crash the node between a frame's write and its sync.
 	beforeLogSync func(file *logFile) error
+	beforeLink    func()
+}
+
+func (d *disk) Link(oldName, newName string) error {
+	if d.beforeLink != nil {
+		d.beforeLink()
+	}
+	return d.FS.Link(oldName, newName)
 }
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
