@@ -10,10 +10,15 @@ type budgetFlags struct {
 	RUPerSecond  *int64    `name:"ru-per-second" placeholder:"N" help:"Sustained request units per second."`
 	BurstRU      *int64    `name:"burst-ru" placeholder:"N" help:"Burst of request units."`
 	StorageBytes *byteSize `placeholder:"SIZE" help:"Storage limit."`
+
+	MaxRUPerSecond    *int64 `name:"max-ru-per-second" placeholder:"N" help:"Rate up to which cheap statements may use spare capacity; 0 for a hard ceiling."`
+	AutoscaleRUPerDay *int64 `name:"autoscale-ru-per-day" placeholder:"N" help:"Request units above --ru-per-second in 24 hours; 0 for a hard ceiling."`
 }
 
 func (f budgetFlags) makeBudgetUpdate() adminapi.BudgetUpdate {
-	return adminapi.BudgetUpdate{RUPerSecond: f.RUPerSecond, BurstRU: f.BurstRU, StorageBytes: (*int64)(f.StorageBytes)}
+	return adminapi.BudgetUpdate{
+		RUPerSecond: f.RUPerSecond, BurstRU: f.BurstRU, StorageBytes: (*int64)(f.StorageBytes), MaxRUPerSecond: f.MaxRUPerSecond, AutoscaleRUPerDay: f.AutoscaleRUPerDay,
+	}
 }
 
 type defaultBudgetCommand struct {
@@ -31,7 +36,10 @@ func (c *defaultBudgetCommand) Run(ctx context.Context, client *adminapi.Client)
 	if err != nil {
 		return err
 	}
-	return c.printResult(budget, [][]any{{"RU/S", "BURST RU", "STORAGE LIMIT"}, {budget.RUPerSecond, budget.BurstRU, formatSize(budget.StorageBytes)}})
+	return c.printResult(budget, [][]any{
+		{"RU/S", "BURST RU", "STORAGE LIMIT", "MAX RU/S", "AUTOSCALE RU/DAY"},
+		{budget.RUPerSecond, budget.BurstRU, formatSize(budget.StorageBytes), budget.MaxRUPerSecond, budget.AutoscaleRUPerDay},
+	})
 }
 
 type listThrottledCommand struct{ clientFlags }

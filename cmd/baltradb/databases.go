@@ -163,12 +163,13 @@ func (c *checkIndexesCommand) Run(ctx context.Context, client *adminapi.Client) 
 }
 
 func tabulateDatabases(databases ...adminapi.Database) [][]any {
-	rows := [][]any{{"NAME", "ID", "RU/S", "BURST RU", "STORAGE LIMIT", "STORAGE", "RU USED", "THROTTLED", "SUSPENDED", "PROTECTED"}}
+	rows := [][]any{{"NAME", "ID", "RU/S", "BURST RU", "STORAGE LIMIT", "STORAGE", "RU USED", "THROTTLED", "SUSPENDED", "PROTECTED", "MAX RU/S", "AUTOSCALE RU/DAY"}}
 	for _, database := range databases {
 		budget, usage := database.Budget, database.Usage
 		rows = append(rows, []any{
 			database.Name, database.ID, budget.RUPerSecond, budget.BurstRU, formatSize(budget.StorageBytes),
 			formatSize(usage.StorageBytes), usage.RequestUnits, usage.ThrottledRequests, database.Suspended, database.DeleteProtection,
+			budget.MaxRUPerSecond, budget.AutoscaleRUPerDay,
 		})
 	}
 	return rows

@@ -25,7 +25,10 @@ func (s *server) registerBudgetOperations() {
 }
 
 func convertBudget(budget admission.Budget) adminapi.Budget {
-	return adminapi.Budget{RUPerSecond: budget.RUPerSecond, BurstRU: budget.BurstRU, StorageBytes: budget.MaxStorageSize}
+	return adminapi.Budget{
+		RUPerSecond: budget.RUPerSecond, BurstRU: budget.BurstRU, StorageBytes: budget.MaxStorageSize,
+		MaxRUPerSecond: budget.MaxRUPerSecond, AutoscaleRUPerDay: budget.AutoscaleRUPerDay,
+	}
 }
 
 func (s *server) getDefaultBudget(ctx context.Context, _ *struct{}) (*body[adminapi.Budget], error) {

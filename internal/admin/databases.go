@@ -149,6 +149,7 @@ func convertSettings(settings adminapi.DatabaseSettings) tenant.Settings {
 	}
 	if budget := settings.Budget; budget != nil {
 		converted.RUPerSecond, converted.BurstRU, converted.MaxStorageSize = budget.RUPerSecond, budget.BurstRU, budget.StorageBytes
+		converted.MaxRUPerSecond, converted.AutoscaleRUPerDay = budget.MaxRUPerSecond, budget.AutoscaleRUPerDay
 	}
 	return converted
 }

@@ -41,6 +41,9 @@ func (s Settings) GetVersions() Versions {
 	return Versions{Required: max(versions.Required, BaseVersion), Active: max(versions.Active, BaseVersion)}
 }
 
+// AutoscalingKey is set at the initialization of a cluster whose default budget autoscales. Older clusters keep a hard ceiling.
+const AutoscalingKey Key[bool] = "autoscaling"
+
 // MakeInitialSettings returns the settings of a cluster that starts at version.
 func MakeInitialSettings(version Version) Settings {
 	return VersionsKey.MakeChange(nil, Versions{Required: version, Active: version})

@@ -72,6 +72,8 @@ type Database interface {
 	// ReportRunningCost charges cost for a statement at admission.StageRunning or StageLongCommit that has cost statementCost
 	// so far, and returns an error if the statement must end.
 	ReportRunningCost(ctx context.Context, stage admission.Stage, cost, statementCost admission.Cost) error
+	// GetClassifier returns the classifier for the meters of the database's sessions. Its results go with the requests to home.
+	GetClassifier() *admission.Classifier
 	// OpenForOperator returns a handle whose work is neither throttled nor added to the database's request units.
 	OpenForOperator() Database
 }
@@ -116,6 +118,7 @@ func (h *Header) GetCreationVersion() Version { return cmp.Or(h.CreationVersion,
 type DatabaseUpdate struct {
 	Verifier                             []byte
 	RUPerSecond, BurstRU, MaxStorageSize *int64
+	MaxRUPerSecond, AutoscaleRUPerDay    *int64
 	// OperatorVerifier and ReadOnlyVerifier may point to nil, which deletes the login.
 	OperatorVerifier, ReadOnlyVerifier *[]byte
 	IsSuspended, IsDeleteProtected     *bool

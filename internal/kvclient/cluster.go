@@ -68,6 +68,7 @@ func (c *Client) UpdateDatabase(ctx context.Context, name string, update kv.Data
 		Budget: admission.Budget{
 			RUPerSecond: getOrUnchanged(update.RUPerSecond), BurstRU: getOrUnchanged(update.BurstRU),
 			MaxStorageSize: getOrUnchanged(update.MaxStorageSize),
+			MaxRUPerSecond: getOrUnchanged(update.MaxRUPerSecond), AutoscaleRUPerDay: getOrUnchanged(update.AutoscaleRUPerDay),
 		},
 	}}
 	body.SetsOperatorVerifier = assignIfSet(&body.Header.OperatorVerifier, update.OperatorVerifier)

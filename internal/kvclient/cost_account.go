@@ -23,6 +23,7 @@ type costAccount struct {
 func (a *costAccount) ReportCost(ctx context.Context) error {
 	a.meter.Pause()
 	defer a.meter.Resume()
+	a.meter.ClassifyRunningCost()
 	// Once the writes are being committed, no statement runs any more.
 	if excessCost, needsAdmission := a.meter.ExtendCommit(); needsAdmission && a.stage != admission.StageCommit {
 		return a.database.ReportRunningCost(ctx, admission.StageLongCommit, a.meter.TakeUnreportedCost(), excessCost)
@@ -38,8 +39,9 @@ func (a *costAccount) ReportCost(ctx context.Context) error {
 
 // attachProgress gives a request for home the cost to charge, and what its admission depends on.
 func (a *costAccount) attachProgress(request *message.Request) {
+	a.meter.ClassifyRunningCost()
 	request.Stage, request.Cost = a.stage, a.meter.TakeUnreportedCost()
-	if a.meter.IsCommitting() {
+	if a.meter.IsCommitting() || a.meter.IsExempt() {
 		request.Stage = admission.StageCommit
 	} else if a.stage == admission.StageRunning {
 		request.StatementCost = a.meter.GetTotalCost() - a.statementStartCost

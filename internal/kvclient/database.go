@@ -87,7 +87,7 @@ func (d *database) send(ctx context.Context, clusterKey []byte, request *message
 	request.Cost, request.RefusedCount = 0, 0
 	d.budget.observeStorage(response)
 	if hasStatus(err, message.StatusThrottled) {
-		d.rememberRefusal(request.Stage, response.Details.RetryDelay)
+		d.budget.selectRefusal(request, response).rememberDelay(request.Stage, response.Details.RetryDelay, d.client.runtime.Now())
 	}
 	return err
 }

@@ -17,8 +17,10 @@ const maxLocalThrottle = 500 * time.Millisecond
 type budgetState struct {
 	// unreportedCost and refusedCount, which counts the repeated refusals, go with the next request to home.
 	unreportedCost, refusedCount atomic.Int64
-	// The last refusal is repeated until throttledUntil, and its retry delay ends at retryAt.
-	throttledUntil, retryAt atomic.Int64
+	// refusal is the last one of all work, and expensiveRefusal the last one that spares cheap statements.
+	refusal
+	expensiveRefusal refusal
+	classifier       admission.Classifier
 	// These are from the last reply of home.
 	storageBytes, maxStorageSize atomic.Int64
 	isOverWriteVolume            atomic.Bool
@@ -31,6 +33,7 @@ func (b *budgetState) attachReports(request *message.Request) {
 	if b.unreportedCost.Load() != 0 {
 		request.Cost += admission.Cost(b.unreportedCost.Swap(0))
 	}
+	request.ExpensiveCost = b.classifier.TakeExpensiveCost()
 	if b.refusedCount.Load() != 0 {
 		request.RefusedCount = b.refusedCount.Swap(0)
 	}
@@ -38,6 +41,9 @@ func (b *budgetState) attachReports(request *message.Request) {
 
 // observeStorage stores only changes, so that readers do not contend for the cache line.
 func (b *budgetState) observeStorage(response *message.Response) {
+	if response.MaxStorageSize != 0 {
+		b.classifier.SetLevel(response.BudgetLevel)
+	}
 	if response.MaxStorageSize != 0 && (response.StorageBytes != b.storageBytes.Load() || response.MaxStorageSize != b.maxStorageSize.Load() ||
 		response.IsOverWriteVolume != b.isOverWriteVolume.Load()) {
 		b.isOverWriteVolume.Store(response.IsOverWriteVolume)
@@ -46,53 +52,76 @@ func (b *budgetState) observeStorage(response *message.Response) {
 	}
 }
 
-// rememberRefusal makes AdmitStatement ask home until delay has passed. Only a refusal of new work is repeated without
+// refusal is repeated until throttledUntil, and its retry delay ends at retryAt.
+type refusal struct{ throttledUntil, retryAt atomic.Int64 }
+
+// selectRefusal returns the record for the work that home's refusal of request applies to.
+func (b *budgetState) selectRefusal(request *message.Request, response *message.Response) *refusal {
+	if response.BudgetLevel&admission.LevelOnlyCheap != 0 && request.StatementCost >= admission.MinExpensiveCost {
+		return &b.expensiveRefusal
+	}
+	return &b.refusal
+}
+
+// rememberDelay makes AdmitStatement ask home until delay has passed. Only a refusal of new work is repeated without
 // asking, because begun work may be told to wait for longer than new work has to.
-func (d *database) rememberRefusal(stage admission.Stage, delay time.Duration) {
-	now := d.client.runtime.Now()
-	d.budget.retryAt.Store(int64(now + delay))
+func (r *refusal) rememberDelay(stage admission.Stage, delay, now time.Duration) {
+	r.retryAt.Store(int64(now + delay))
 	if stage != admission.StageNew {
 		delay = 0
 	}
-	d.budget.throttledUntil.Store(int64(now + min(delay, maxLocalThrottle)))
+	r.throttledUntil.Store(int64(now + min(delay, maxLocalThrottle)))
 }
 
 // repeatRefusal returns SQLSTATE 53400, without a round trip, if home has just refused new work.
-func (d *database) repeatRefusal() error {
-	until := d.budget.throttledUntil.Load()
+func (d *database) repeatRefusal(last *refusal) error {
+	until := last.throttledUntil.Load()
 	if until == 0 {
 		return nil
 	}
 	if now := d.client.runtime.Now(); now < time.Duration(until) {
 		d.budget.refusedCount.Add(1)
-		return admission.NewThrottleError("request unit", time.Duration(max(until, d.budget.retryAt.Load()))-now)
+		return admission.NewThrottleError("request unit", time.Duration(max(until, last.retryAt.Load()))-now)
 	}
-	d.budget.throttledUntil.CompareAndSwap(until, 0)
+	last.throttledUntil.CompareAndSwap(until, 0)
 	return nil
 }
+
+// GetClassifier implements kv.Database.
+func (d *database) GetClassifier() *admission.Classifier { return &d.budget.classifier }
 
 // AdmitStatement implements kv.Database.
 func (d *database) AdmitStatement(ctx context.Context, meter *admission.Meter, stage admission.Stage) error {
 	retryAt := d.budget.retryAt.Load()
-	if retryAt == 0 || meter.IsCommitting() {
+	switch {
+	case meter.IsCommitting():
 		return nil
-	}
-	if d.client.runtime.Now() >= time.Duration(retryAt) {
+	case meter.IsExpectedExpensive():
+		return d.requestAdmission(ctx, meter, &d.budget.expensiveRefusal, &message.Request{Stage: stage, StatementCost: admission.MinExpensiveCost})
+	// Expensive statements that need no storage have no other request to be reported with.
+	case d.budget.classifier.ShouldReport():
+	case retryAt == 0:
+		return nil
+	case d.client.runtime.Now() >= time.Duration(retryAt):
 		d.budget.retryAt.CompareAndSwap(retryAt, 0)
 		return nil
 	}
-	if stage == admission.StageNew {
-		if err := d.repeatRefusal(); err != nil {
+	err := d.requestAdmission(ctx, meter, &d.budget.refusal, &message.Request{Stage: stage})
+	if err == nil && stage == admission.StageNew {
+		d.budget.retryAt.CompareAndSwap(retryAt, 0)
+	}
+	return err
+}
+
+func (d *database) requestAdmission(ctx context.Context, meter *admission.Meter, last *refusal, request *message.Request) error {
+	if request.Stage == admission.StageNew {
+		if err := d.repeatRefusal(last); err != nil {
 			return err
 		}
 	}
 	meter.Pause()
 	defer meter.Resume()
-	err := d.reportCost(ctx, &message.Request{Stage: stage})
-	if err == nil && stage == admission.StageNew {
-		d.budget.retryAt.CompareAndSwap(retryAt, 0)
-	}
-	return err
+	return d.reportCost(ctx, request)
 }
 
 // Charge implements kv.Database.
@@ -118,7 +147,7 @@ func (d *database) ReportRunningCost(ctx context.Context, stage admission.Stage,
 		case stage != admission.StageLongCommit || !sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded):
 			return err
 		}
-		delay := time.Duration(d.budget.retryAt.Load()) - d.client.runtime.Now()
+		delay := time.Duration(max(d.budget.retryAt.Load(), d.budget.expensiveRefusal.retryAt.Load())) - d.client.runtime.Now()
 		if err := d.client.runtime.Sleep(ctx, min(max(delay, time.Millisecond), maxLocalThrottle)); err != nil {
 			return err
 		}

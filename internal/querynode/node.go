@@ -143,6 +143,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 		health:       health,
 	}
 	config.Tenants.History, config.Tenants.CheckHistory = backup.NewReader(history), n.checkHistory
+	config.Tenants.ClusterSettings = controlClient.GetSettingsCache()
 	n.tenants = tenant.NewService(client, config.Tenants)
 	n.peers = peer.NewNetwork(peer.Config{
 		MaxVersion:    config.Control.MaxVersion,

@@ -33,6 +33,17 @@ func (s *Session) checkBudget() error {
 	return s.meter.WaitForTurn()
 }
 
+// PaceActivityQuery lets a throttled app find and cancel its statements, at the rate of its logins.
+func (c *connection) PaceActivityQuery() {
+	c.meter.Pause()
+	ctx := c.environment.StatementContext
+	if sqlstate.HasCode(c.tenant.Storage.ReportRunningCost(ctx, admission.StageNew, 0, 0), sqlstate.ConfigurationLimitExceeded) {
+		c.engine.throttledLoginPacer.DelayRefusal(ctx, c.tenant.Name)
+	}
+	c.meter.Resume()
+	c.meter.SwitchToExemptStatement()
+}
+
 // waitBeforeParsing moves the wait of checkBudget before all work on text, so that a refusal is cheap.
 func (s *Session) waitBeforeParsing(text string) error {
 	if !s.meter.IsSaturated() || !s.runner.IsNewWork() || compiler.MayBeExemptFromBudget(text) {

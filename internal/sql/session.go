@@ -77,6 +77,7 @@ func newSession(engine *Engine, state *tenantState, options SessionOptions) *Ses
 		meter: admission.NewMeter(engine.scheduler, &state.share, memory),
 	}
 	s.meter.SetWatchdog(engine.watchdog, (*meterOwner)(s))
+	s.meter.SetClassifier(state.Storage.GetClassifier())
 	s.meter.SetCoroutine(options.Coroutine)
 	s.environment.AwaitLogin = options.AwaitLogin
 	s.environment.Meter, s.buffer = s.meter, output.MakeBuffer(options.Client, &s.Output, memory, s.meter)
@@ -134,6 +135,7 @@ func (s *Session) Close() {
 
 func (s *Session) releaseResources() {
 	s.meter.Stop()
+	s.meter.SwitchStatement("")
 	s.runner.Close()
 	s.executor.Portals.Close()
 	s.buffer.ReleaseCharge()
@@ -151,6 +153,7 @@ func (s *Session) Resume() {
 func (s *Session) Suspend() {
 	s.stopStatementTimer()
 	s.meter.Stop()
+	s.meter.SwitchStatement("")
 	s.buffer.Release()
 	s.publishIdle()
 	s.executor.ReleaseActivity()

@@ -93,6 +93,9 @@ func (o *meterOwner) CheckClient() {
 }
 
 func (o *meterOwner) ReportStalledCost(ctx context.Context, cost, statementCost admission.Cost) error {
+	if statementCost >= admission.MinExpensiveCost {
+		o.tenant.Storage.GetClassifier().AddExpensiveCost(cost)
+	}
 	if allowance := o.meter.GetCommitAllowance(); allowance > 0 {
 		return o.tenant.Storage.ReportRunningCost(ctx, admission.StageLongCommit, cost, max(0, statementCost-allowance))
 	}

@@ -4,11 +4,13 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
@@ -34,11 +36,26 @@ func newBudgetCache() *budgetCache {
 	})
 }
 
+// getAutoscaling returns MaxRUPerSecond and AutoscaleRUPerDay. A rate or a burst without either of them is a hard ceiling.
+func (s Settings) getAutoscaling() (maxRUPerSecond, ruPerDay *int64) {
+	if s.MaxRUPerSecond == nil && s.AutoscaleRUPerDay == nil && (s.RUPerSecond != nil || s.BurstRU != nil) {
+		return new(int64), new(int64)
+	}
+	return s.MaxRUPerSecond, s.AutoscaleRUPerDay
+}
+
+func (s Settings) hasWholeBudget() bool {
+	maxRUPerSecond, ruPerDay := s.getAutoscaling()
+	return !slices.Contains([]*int64{s.RUPerSecond, s.BurstRU, s.MaxStorageSize, maxRUPerSecond, ruPerDay}, nil)
+}
+
 // applyTo returns budget with the limits that s sets.
 func (s Settings) applyTo(budget admission.Budget) admission.Budget {
+	maxRUPerSecond, ruPerDay := s.getAutoscaling()
 	return admission.Budget{
 		RUPerSecond: getOrDefault(s.RUPerSecond, budget.RUPerSecond), BurstRU: getOrDefault(s.BurstRU, budget.BurstRU),
 		MaxStorageSize: getOrDefault(s.MaxStorageSize, budget.MaxStorageSize),
+		MaxRUPerSecond: getOrDefault(maxRUPerSecond, budget.MaxRUPerSecond), AutoscaleRUPerDay: getOrDefault(ruPerDay, budget.AutoscaleRUPerDay),
 	}
 }
 
@@ -46,8 +63,11 @@ func (s *Service) beginSystemTxn() kv.Txn {
 	return s.cluster.OpenSystemDatabase().Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
 }
 
-func readDefaultBudget(ctx context.Context, txn kv.Txn) (admission.Budget, error) {
+func (s *Service) readDefaultBudget(ctx context.Context, txn kv.Txn) (admission.Budget, error) {
 	budget := admission.DefaultBudget
+	if settings := s.options.ClusterSettings; settings != nil && clusterconfig.AutoscalingKey.Get(settings.GetSettings()) {
+		budget.MaxRUPerSecond, budget.AutoscaleRUPerDay = admission.DefaultMaxRUPerSecond, admission.DefaultAutoscaleRUPerDay
+	}
 	results, err := txn.Read(ctx, []kv.Read{{Start: defaultBudgetKey}}, kv.ReadOptions{})
 	if err == nil && len(results[0].Pairs) > 0 {
 		err = json.Unmarshal(results[0].Pairs[0].Value, &budget)
@@ -59,7 +79,7 @@ func readDefaultBudget(ctx context.Context, txn kv.Txn) (admission.Budget, error
 func (s *Service) GetDefaultBudget(ctx context.Context) (admission.Budget, error) {
 	txn := s.beginSystemTxn()
 	defer txn.Rollback()
-	budget, err := readDefaultBudget(ctx, txn)
+	budget, err := s.readDefaultBudget(ctx, txn)
 	if err == nil {
 		s.lastDefaultBudget.Store(&knownBudget{Budget: budget})
 	}
@@ -126,7 +146,7 @@ func (s *Service) UpdateDefaultBudget(ctx context.Context, settings Settings) (a
 func (s *Service) writeDefaultBudget(ctx context.Context, settings Settings) (admission.Budget, error) {
 	txn := s.beginSystemTxn()
 	defer txn.Rollback()
-	budget, err := readDefaultBudget(ctx, txn)
+	budget, err := s.readDefaultBudget(ctx, txn)
 	if err != nil {
 		return budget, err
 	}

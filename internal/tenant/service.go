@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -24,12 +25,15 @@ type Options struct {
 	History History
 	// CheckHistory, if set, precedes each use of History. It returns ErrNoHistory while the cluster has no backup.
 	CheckHistory func(context.Context) error
+	// ClusterSettings, if set, says whether the default budget autoscales.
+	ClusterSettings *clusterconfig.Cache
 }
 
 // Settings are the changeable properties of a database. A nil field keeps its current or default value.
 type Settings struct {
 	Password                             *string
 	RUPerSecond, BurstRU, MaxStorageSize *int64
+	MaxRUPerSecond, AutoscaleRUPerDay    *int64
 	// ReadOnlyPassword is deleted by the empty string.
 	ReadOnlyPassword               *string
 	IsSuspended, IsDeleteProtected *bool
@@ -73,7 +77,7 @@ func (s *Service) makeHeader(ctx context.Context, name string, settings Settings
 		verifiers, err = applyPasswords(verifiers, factors, settings)
 	}
 	var defaults admission.Budget
-	if err == nil && (settings.RUPerSecond == nil || settings.BurstRU == nil || settings.MaxStorageSize == nil) {
+	if err == nil && !settings.hasWholeBudget() {
 		defaults, err = s.getCachedDefaultBudget(ctx)
 	}
 	return kv.Header{
@@ -94,6 +98,7 @@ func (s *Service) UpdateDatabase(ctx context.Context, name string, settings Sett
 		RUPerSecond: settings.RUPerSecond, BurstRU: settings.BurstRU, MaxStorageSize: settings.MaxStorageSize,
 		IsSuspended: settings.IsSuspended, IsDeleteProtected: settings.IsDeleteProtected,
 	}
+	update.MaxRUPerSecond, update.AutoscaleRUPerDay = settings.getAutoscaling()
 	if err := s.setVerifiers(ctx, name, settings, &update); err != nil {
 		return kv.Header{}, err
 	}

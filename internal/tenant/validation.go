@@ -51,15 +51,17 @@ func (s Settings) validate() error {
 	return cmp.Or(
 		validatePassword("password", s.Password, 1),
 		validatePassword("read_only_password", s.ReadOnlyPassword, 0),
-		validateLimit("ru_per_second", s.RUPerSecond, maxRequestUnits),
-		validateLimit("burst_ru", s.BurstRU, maxRequestUnits),
-		validateLimit("storage_bytes", s.MaxStorageSize, maxStorageSize),
+		validateLimit("ru_per_second", s.RUPerSecond, 1, maxRequestUnits),
+		validateLimit("burst_ru", s.BurstRU, 1, maxRequestUnits),
+		validateLimit("storage_bytes", s.MaxStorageSize, 1, maxStorageSize),
+		validateLimit("max_ru_per_second", s.MaxRUPerSecond, 0, maxRequestUnits),
+		validateLimit("autoscale_ru_per_day", s.AutoscaleRUPerDay, 0, maxRequestUnits),
 	)
 }
 
-func validateLimit(parameter string, value *int64, maximum int64) error {
-	if value != nil && (*value < 1 || *value > maximum) {
-		return fmt.Errorf("%w: %s is %d, expected 1 to %d", ErrInvalidArgument, parameter, *value, maximum)
+func validateLimit(parameter string, value *int64, minimum, maximum int64) error {
+	if value != nil && (*value < minimum || *value > maximum) {
+		return fmt.Errorf("%w: %s is %d, expected %d to %d", ErrInvalidArgument, parameter, *value, minimum, maximum)
 	}
 	return nil
 }

@@ -18,6 +18,9 @@ type Budget struct {
 	RUPerSecond  int64 `json:"ru_per_second" doc:"Sustained rate of request units."`
 	BurstRU      int64 `json:"burst_ru" doc:"Capacity of the token bucket."`
 	StorageBytes int64 `json:"storage_bytes" doc:"Logical size of rows and indexes."`
+
+	MaxRUPerSecond    int64 `json:"max_ru_per_second" doc:"Rate up to which cheap statements may use spare capacity; 0 for a hard ceiling."`
+	AutoscaleRUPerDay int64 `json:"autoscale_ru_per_day" doc:"Request units above ru_per_second in 24 hours; 0 for a hard ceiling."`
 }
 
 // BudgetUpdate is a Budget whose nil fields keep their current or default values.
@@ -25,6 +28,9 @@ type BudgetUpdate struct {
 	RUPerSecond  *int64 `json:"ru_per_second,omitempty" doc:"Initial default 1000."`
 	BurstRU      *int64 `json:"burst_ru,omitempty" doc:"Initial default 100000."`
 	StorageBytes *int64 `json:"storage_bytes,omitempty" doc:"Initial default 1073741824."`
+
+	MaxRUPerSecond    *int64 `json:"max_ru_per_second,omitempty" doc:"Initial default 200000. Becomes 0 if ru_per_second or burst_ru is set without this or autoscale_ru_per_day."`
+	AutoscaleRUPerDay *int64 `json:"autoscale_ru_per_day,omitempty" doc:"Initial default 500000000. Becomes 0 as max_ru_per_second does."`
 }
 
 // UnmarshalJSON accepts every notation of an integer, such as 1e9 and 5000.0, as JSON Schema does.
@@ -33,7 +39,10 @@ func (u *BudgetUpdate) UnmarshalJSON(text []byte) error {
 	if err := json.Unmarshal(text, &numbers); err != nil {
 		return err
 	}
-	for name, field := range map[string]**int64{"ru_per_second": &u.RUPerSecond, "burst_ru": &u.BurstRU, "storage_bytes": &u.StorageBytes} {
+	for name, field := range map[string]**int64{
+		"ru_per_second": &u.RUPerSecond, "burst_ru": &u.BurstRU, "storage_bytes": &u.StorageBytes,
+		"max_ru_per_second": &u.MaxRUPerSecond, "autoscale_ru_per_day": &u.AutoscaleRUPerDay,
+	} {
 		if number := numbers[name]; number != nil {
 			value, accuracy := big.NewFloat(*number).Int64()
 			if accuracy != big.Exact {

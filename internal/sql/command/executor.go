@@ -33,6 +33,8 @@ type Connection interface {
 	GetClientAddress() string
 	// CheckBudget fails while the database is throttled or the node is overloaded.
 	CheckBudget() error
+	// PaceActivityQuery replaces CheckBudget for compiler.Statement.IsActivity.
+	PaceActivityQuery()
 	// RecordRepetition attributes the cost of a retry or a replay to an earlier statement than the client is executing.
 	RecordRepetition(repeated *compiler.Statement, cost admission.Cost)
 	// TimeRepetition gives such a statement a statement_timeout of its own, and stops the running one's until endRepetition.
@@ -195,11 +197,17 @@ func (e *Executor) admitStatement(source *compiler.Statement) error {
 	// Pools leak the connection of a BEGIN that fails, and reuse one that has failed to release its locks.
 	if err := e.Runner.CheckUsable(); err != nil || source.IsBegin() || source.IsUnlock() || source.ResetsSession() {
 		return err
-	}
-	if err := e.connection.CheckBudget(); err != nil {
+	} else if source.IsActivity() {
+		e.connection.PaceActivityQuery()
+	} else if err := e.checkBudget(source); err != nil {
 		return err
 	}
 	return e.environment.Meter.StepStatement()
+}
+
+func (e *Executor) checkBudget(source *compiler.Statement) error {
+	e.environment.Meter.SwitchStatement(source.Text)
+	return e.connection.CheckBudget()
 }
 
 func canShareCheck(source *compiler.Statement) bool {
@@ -256,8 +264,8 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 	if err != nil {
 		return err
 	}
-	if p.Statement.IsUnlock() && !hasCheapArguments(p, compiled) {
-		if err := e.connection.CheckBudget(); err != nil {
+	if p.Statement.IsExemptQuery() && !hasCheapArguments(p, compiled) {
+		if err := e.checkBudget(p.Statement); err != nil {
 			return err
 		}
 	}
@@ -326,9 +334,9 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	if err := e.checkAccessMode(command, compiled); err != nil {
 		return err
 	}
-	if p.Statement.IsUnlock() && (compiled.CallsUserFunctions || len(compiled.TypeDefinerOIDs) > 0) {
+	if p.Statement.IsExemptQuery() && (compiled.CallsUserFunctions || len(compiled.TypeDefinerOIDs) > 0) {
 		// The database defines a function or a type with one of the exempt names.
-		if err := e.connection.CheckBudget(); err != nil {
+		if err := e.checkBudget(p.Statement); err != nil {
 			return err
 		}
 	}

@@ -228,7 +228,7 @@ func (e *Executor) verifyDescription(prepared *portal.Prepared, source *compiler
 	if err != nil {
 		return err
 	}
-	if err := e.Runner.Verifier.CheckLatestSchema(); err != nil && (!source.IsUnlock() || !e.Runner.Verifier.IsRefusalHarmless(err)) {
+	if err := e.Runner.Verifier.CheckLatestSchema(); err != nil && (!source.IsExemptQuery() || !e.Runner.Verifier.IsRefusalHarmless(err)) {
 		return err
 	}
 	if isVerified {

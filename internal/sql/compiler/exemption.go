@@ -26,11 +26,11 @@ func MayBeExemptFromBudget(text string) bool {
 	}
 	lexer := parser.NewLexer(text)
 	token := lexer.Next()
-	return token.Kind == parser.TokenEnd || token.Text == ";" || slices.ContainsFunc(exemptCommands, token.IsKeyword) || isUnlockQuery(text)
+	return token.Kind == parser.TokenEnd || token.Text == ";" || slices.ContainsFunc(exemptCommands, token.IsKeyword) || isExemptQuery(text)
 }
 
 // isExemptFromBudget reports whether text is cheap to parse, and is empty, starts or ends a transaction or a savepoint, or
-// releases resources of the session.
+// releases resources of the session, or lists or signals sessions.
 func isExemptFromBudget(text string) bool {
 	if len(text) > maxExemptLength {
 		return false
@@ -41,8 +41,10 @@ func isExemptFromBudget(text string) bool {
 	for tokenCount := 0; tokenCount < maxExemptTokenCount && token.Kind != parser.TokenEnd && (isExempt || token.Text == ";"); tokenCount++ {
 		token = lexer.Next()
 	}
-	return token.Kind == parser.TokenEnd || isUnlockQuery(text)
+	return token.Kind == parser.TokenEnd || isExemptQuery(text)
 }
+
+func isExemptQuery(text string) bool { return isUnlockQuery(text) || isActivityQuery(text) }
 
 // isUnlockQuery reports whether text is one SELECT that calls unlockFunctions on literals and parameters.
 func isUnlockQuery(text string) (hasUnlock bool) {
@@ -70,13 +72,17 @@ func isUnlockQuery(text string) (hasUnlock bool) {
 		case previous.IsKeyword("as") && nestingDepth == 0, slices.ContainsFunc(unlockWords, token.IsKeyword):
 		case slices.ContainsFunc(unlockFunctions, token.IsKeyword):
 			hasUnlock = true
-		case token.Kind == parser.TokenNumber && !hasExponent(token.Text), token.Kind == parser.TokenString, token.Kind == parser.TokenParameter:
+		case isCheapValue(token):
 		case !slices.Contains([]string{",", ".", "-", "::", ";"}, token.Text):
 			return false
 		}
 		previous = token
 	}
 	return false
+}
+
+func isCheapValue(token parser.Token) bool {
+	return token.Kind == parser.TokenNumber && !hasExponent(token.Text) || token.Kind == parser.TokenString || token.Kind == parser.TokenParameter
 }
 
 // hasExponent does not take a hexadecimal digit for an exponent.

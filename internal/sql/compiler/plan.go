@@ -100,7 +100,7 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cach
 		maphash.Comparable(cache.Seed, planKey{searchPath: key.searchPath, signature: key.signature, isCursor: key.isCursor})
 	cached, found := c.caches.plans.Get(hash)
 	if !found || cached.key != key {
-		if !isUnlockQuery(key.text) {
+		if !isExemptQuery(key.text) {
 			if err := c.checkBudget(); err != nil {
 				return nil, err
 			}

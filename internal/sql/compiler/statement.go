@@ -28,7 +28,9 @@ type Query struct {
 	Statements []Statement
 	// IsUnlock is set if the text only releases advisory locks. The budget does not refuse it.
 	IsUnlock bool
-	size     int
+	// IsActivity is the same for a text that only lists or signals sessions.
+	IsActivity bool
+	size       int
 }
 
 // Statement is one statement of a query.
@@ -96,6 +98,12 @@ func (s *Statement) IsDiscardAll() bool {
 
 // IsUnlock is Query.IsUnlock.
 func (s *Statement) IsUnlock() bool { return s.Query != nil && s.Query.IsUnlock }
+
+// IsActivity is Query.IsActivity.
+func (s *Statement) IsActivity() bool { return s.Query != nil && s.Query.IsActivity }
+
+// IsExemptQuery reports whether s is a query that the budget does not refuse.
+func (s *Statement) IsExemptQuery() bool { return s.IsUnlock() || s.IsActivity() }
 
 // CanEndFailure reports whether a failed transaction block accepts the statement.
 func (s *Statement) CanEndFailure() bool {
@@ -177,6 +185,7 @@ func (c *Compiler) ParseHashed(text string, hash uint64) (*Query, error) {
 func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 	isExempt := isExemptFromBudget(text)
 	if !isExempt {
+		c.environment.Meter.SwitchStatement(text)
 		if err := c.checkBudget(); err != nil {
 			return nil, err
 		}
@@ -203,7 +212,7 @@ func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 		return nil, err
 	}
 	parsed := &Query{
-		Text: text, Hash: hash, IsUnlock: isUnlockQuery(text), size: 2*len(text) + tokenCount*treeSizePerToken,
+		Text: text, Hash: hash, IsUnlock: isUnlockQuery(text), IsActivity: isActivityQuery(text), size: 2*len(text) + tokenCount*treeSizePerToken,
 		Statements: make([]Statement, len(parsedStatements)),
 	}
 	for index, source := range parsedStatements {

@@ -31,6 +31,7 @@ func (a *attempt) applyBudgetLocked() error {
 		return message.StatusOverloaded
 	}
 	if a.isCharged {
+		a.tenant.bucket.MarkExpensive(a.tenant.bucketBudget, request.ExpensiveCost, a.now)
 		if needsAdmission && !a.isPaced {
 			verdict = a.tenant.bucket.Admit(a.tenant.bucketBudget, request.Stage, request.StatementCost, a.now)
 		}
@@ -39,7 +40,9 @@ func (a *attempt) applyBudgetLocked() error {
 			a.view.chargeLocked(request.Cost, a.now)
 		}
 		a.tenant.unstoredUsage.ThrottledRequestCount += request.RefusedCount
-		request.Cost, request.RefusedCount = 0, 0
+		request.Cost, request.ExpensiveCost, request.RefusedCount = 0, 0, 0
+		a.response.BudgetLevel = a.tenant.bucket.GetLevel(a.tenant.bucketBudget, a.now)
+		a.tenant.share.SetAutoscaled(a.response.BudgetLevel&admission.LevelAutoscaled != 0)
 	}
 	switch {
 	case verdict.IsTooLarge:

@@ -45,7 +45,7 @@ func init() {
 		message.TypeAcquire:         newHandler((*attempt).acquire, isThrottled),
 		message.TypeHeartbeat:       newHandler((*attempt).extendLeases, skipsHeader|skipsConfirm),
 		message.TypeUnlock:          newHandler((*attempt).unlock, skipsHeader|skipsConfirm),
-		message.TypeListLocks:       newHandler((*attempt).listLocks, isThrottled|isBulk),
+		message.TypeListLocks:       newHandler((*attempt).listLocks, isBulk),
 		message.TypeCommit:          newHandler((*attempt).commit, isWrite|isThrottled),
 
 		message.TypeFence:       newHandler((*attempt).fence, isWrite),

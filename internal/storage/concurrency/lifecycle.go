@@ -128,6 +128,8 @@ func (a *attempt) updateDatabase(body *message.Update) error {
 	replaceIfSet(&header.Budget.RUPerSecond, update.Budget.RUPerSecond)
 	replaceIfSet(&header.Budget.BurstRU, update.Budget.BurstRU)
 	replaceIfSet(&header.Budget.MaxStorageSize, update.Budget.MaxStorageSize)
+	replaceIfSet(&header.Budget.MaxRUPerSecond, update.Budget.MaxRUPerSecond)
+	replaceIfSet(&header.Budget.AutoscaleRUPerDay, update.Budget.AutoscaleRUPerDay)
 	pending := &proposal{storesUsage: header.Budget != a.header.Budget}
 	return a.proposeHeader(pending, func(kv.Version) *kv.Header {
 		// The bucket is stored with the header, since its deficit is relative to the burst.
@@ -158,7 +160,7 @@ func (a *attempt) deleteDatabase(deletion *message.Delete) error {
 		a.writer.Set(keys.UsageSpace, a.tenant.prefix, nil, nil)
 		a.endLoad(pending, 0, version)
 		a.reclaimIncarnation(pending, a.header.Incarnation, version)
-		a.view.usage, a.tenant.unstoredUsage, a.tenant.bucket = usageRecord{}, kv.Usage{}, admission.Bucket{}
+		a.view.usage, a.tenant.unstoredUsage, a.tenant.bucket = usageRecord{}, kv.Usage{}, admission.Limiter{}
 		a.view.isDeleting, a.tenant.sequences = true, nil
 		return nil
 	})

@@ -169,7 +169,7 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 		Status: a.response.Status, Version: max(version, a.response.Version), Cost: a.reader.Cost, Details: a.response.Details,
 		StorageBytes: current.usage.StorageBytes, MaxStorageSize: a.response.MaxStorageSize, Token: a.response.Token,
 		IsOverWriteVolume: a.response.IsOverWriteVolume, ContendedIndexes: a.response.ContendedIndexes, VoterCount: voterCount,
-		NeedsUpload: a.response.NeedsUpload,
+		NeedsUpload: a.response.NeedsUpload, BudgetLevel: a.response.BudgetLevel,
 	}
 	if pending.returnsValue {
 		pending.response.Results = []kv.Result{{Pairs: []kv.Pair{{Value: pending.mutations[0].Value}}}}

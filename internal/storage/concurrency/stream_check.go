@@ -85,7 +85,7 @@ func (s *changeStream) admitReads(check *message.StreamCheck, maxEventsSize int,
 	update := s.readLocked(check.Offset, now)
 	switch {
 	case update.Outcome != message.StreamCurrent:
-	case v.header.IsSuspended || owner.locks.ExcludesReaders() || !owner.bucket.AdmitsAllWork(owner.bucketBudget, now):
+	case v.header.IsSuspended || owner.locks.ExcludesReaders() || !owner.bucket.AdmitsCheapWork(owner.bucketBudget, now):
 		return message.StreamUpdate{Outcome: message.StreamUnavailable}
 	case len(update.Events) > maxEventsSize:
 		return message.StreamUpdate{Outcome: message.StreamBehind}

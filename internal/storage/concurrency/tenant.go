@@ -29,7 +29,7 @@ type tenant struct {
 	// views has one element per led range that holds a part of the database.
 	views []*view
 
-	bucket admission.Bucket
+	bucket admission.Limiter
 	// bucketBudget is the budget that the bucket's deficit is relative to. It changes when a header is proposed.
 	bucketBudget admission.Budget
 	// unstoredUsage is the cost and the throttles that the usage record lacks.

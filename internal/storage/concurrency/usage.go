@@ -25,9 +25,9 @@ const maintenanceInterval = 10 * time.Second
 // and is followed by the message.BackupState.
 type usageRecord struct {
 	kv.Usage
-	deficit admission.Cost
+	limiter admission.LimiterState
 	volume  admission.WriteVolume
-	// storedAt is the version clock when deficit and volume were current.
+	// storedAt is the version clock when limiter and volume were current.
 	storedAt kv.Version
 	excess   backupExcess
 	// lowDiskWrites is not stored.
@@ -48,7 +48,7 @@ func loadUsage(engine *pebble.DB, prefix []byte) (usageRecord, message.BackupSta
 func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 	decoder := codec.NewDecoder(value)
 	record := usageRecord{
-		Usage: message.ReadUsage(&decoder), deficit: admission.Cost(decoder.ReadInt()), storedAt: kv.Version(decoder.ReadUint()),
+		Usage: message.ReadUsage(&decoder), limiter: admission.LimiterState{Deficit: admission.Cost(decoder.ReadInt())}, storedAt: kv.Version(decoder.ReadUint()),
 	}
 	if decoder.HasMore() {
 		record.volume.Size = decoder.ReadInt() * volumeUnitSize
@@ -60,19 +60,28 @@ func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 	if decoder.HasMore() {
 		record.excess = backupExcess{excessVersion: kv.Version(decoder.ReadUint()), excessSize: int(decoder.ReadInt())}
 	}
+	if decoder.HasMore() {
+		limiter := &record.limiter
+		limiter.ExpensiveDeficit, limiter.ExcessCost, limiter.WindowAge = admission.Cost(decoder.ReadInt()), admission.Cost(decoder.ReadInt()), time.Duration(decoder.ReadInt())
+	}
 	return record, backup, decoder.Err()
 }
 
 func (r *usageRecord) encode(backup *message.BackupState) []byte {
 	value := message.AppendUsage(make([]byte, 0, 96), r.Usage)
-	value = codec.AppendUint(codec.AppendInt(value, int64(r.deficit)), r.storedAt)
+	value = codec.AppendUint(codec.AppendInt(value, int64(r.limiter.Deficit)), r.storedAt)
 	// A record of format 2 keeps its encoding, since replicas may apply one split with different releases.
 	stored := *backup
 	stored.ReplayCost %= message.UntrustedReplayCost
 	value = stored.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize))
 	isTrusted := backup.ReplayCost < message.UntrustedReplayCost
-	if r.excess.excessVersion != 0 {
-		return codec.AppendInt(codec.AppendUint(codec.AppendBool(value, isTrusted), r.excess.excessVersion), int64(r.excess.excessSize))
+	hasAutoscaled := r.limiter != admission.LimiterState{Deficit: r.limiter.Deficit}
+	if r.excess.excessVersion != 0 || hasAutoscaled {
+		value = codec.AppendInt(codec.AppendUint(codec.AppendBool(value, isTrusted), r.excess.excessVersion), int64(r.excess.excessSize))
+		if hasAutoscaled {
+			value = codec.AppendInt(codec.AppendInt(codec.AppendInt(value, int64(r.limiter.ExpensiveDeficit)), int64(r.limiter.ExcessCost)), int64(r.limiter.WindowAge))
+		}
+		return value
 	} else if backup.StoreID == 0 || !isTrusted {
 		return value
 	}
@@ -88,7 +97,7 @@ func (v *view) getUsageLocked() kv.Usage {
 
 // takeUsageLocked returns the stored key and value of the current usage, which the caller proposes.
 func (v *view) takeUsageLocked() kv.Pair {
-	v.usage.Usage, v.usage.deficit, v.usage.storedAt = v.getUsageLocked(), v.tenant.bucket.Deficit, v.leader.server.history.Now()
+	v.usage.Usage, v.usage.limiter, v.usage.storedAt = v.getUsageLocked(), v.tenant.bucket.GetState(), v.leader.server.history.Now()
 	v.tenant.unstoredUsage, v.usage.excess = kv.Usage{}, v.backlog.backupExcess
 	if volume := &v.usage.volume; volume.Size >= volumeUnitSize {
 		volume.Add(v.tenant.bucketBudget, 0, v.leader.server.config.Clock.Now())
@@ -123,12 +132,10 @@ func (v *view) restoreBucketLocked(now time.Duration) {
 	versionNow := v.leader.server.history.Now()
 	age := time.Duration(versionNow-min(versionNow, v.usage.storedAt)) * time.Microsecond
 	v.usage.volume.DrainedAt = now - age
-	stored := admission.RestoreBucket(v.usage.deficit, now-age)
-	stored.Charge(v.header.Budget, 0, now)
-	v.chargeLocked(0, now)
-	if stored.Deficit > v.tenant.bucket.Deficit || v.tenant.bucketBudget != v.header.Budget {
-		v.tenant.bucket, v.tenant.bucketBudget = stored, v.header.Budget
+	if v.tenant.bucketBudget != v.header.Budget {
+		v.tenant.bucket, v.tenant.bucketBudget = admission.Limiter{}, v.header.Budget
 	}
+	v.tenant.bucket.MergeState(v.header.Budget, v.usage.limiter, now-age, now)
 }
 
 // chargeLocked refills the bucket and takes cost from it.
