@@ -40,6 +40,6 @@ func TestInterruptiblePackagesTakeNoLock(t *testing.T) {
 		}
 	}
 	require.Equal(t, []string{"math/big/natconv.go"}, lockingFiles, "only lockingFunction may lock")
-	require.Equal(t, []string{"eventloop/task.go"}, coroutineFiles)
+	require.Equal(t, []string{"eventloop/coroutine.go"}, coroutineFiles)
 	require.Equal(t, []string{"admission/cpu.go"}, threadLockingFiles)
 }
