@@ -87,6 +87,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## SQL
 
 - [Query planning without statistics](query-planning.md)
+- [Policy functions: remember results, and batch their reads](routine-memo.md)
 - [Query execution: registers, closures and pooled instances](query-execution.md)
 - [Statements whose time grew faster than their input](superlinear-statements.md)
 - [Search indexes: one entry per term and row](search-indexes.md)

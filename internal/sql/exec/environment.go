@@ -54,6 +54,9 @@ type Environment struct {
 	SendNotice func(*sqlstate.Error)
 
 	domains domainCache
+	calls   callCounters
+	// callBatch is nil unless routines are being called speculatively.
+	callBatch *callBatch
 	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.
 	callerWrites *callerWrites
 	// SessionReads is nil unless the rows of a cursor are being computed before their FETCH.

@@ -49,6 +49,8 @@ type execution struct {
 	reservedSize     int
 	// storageCost sums the modelled cost of the reads.
 	storageCost admission.Cost
+	// hasReadingCall is set when a callMemo stores the result of a call that has read from storage.
+	hasReadingCall bool
 
 	finishers []func() error
 	closers   []func()

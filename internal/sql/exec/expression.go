@@ -254,9 +254,7 @@ func (e *execution) compileCall(expr *plan.Expr) evaluator {
 	function, isStrict := call.Eval, !call.Function.AcceptsNull
 	switch {
 	case isUserFunction(call):
-		function = func(_ *builtins.Context, args []types.Datum) (types.Datum, error) {
-			return e.environment.Routines.CallFunction(e.environment, call, args)
-		}
+		function = e.compileUserCall(expr)
 	case call.Function.BuildsValue && expr.Type.ContainsDomain:
 		function = func(ctx *builtins.Context, args []types.Datum) (types.Datum, error) {
 			value, err := call.Eval(ctx, args)

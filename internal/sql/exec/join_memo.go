@@ -59,13 +59,17 @@ func (m *matchMemo) startBatch() {
 	m.batchNumbers = m.batchNumbers[:0]
 }
 
+func isMemoizable(value types.Datum) bool {
+	return value.GetShallowSize() <= maxMemoValueSize && value.GetMemorySize() <= maxMemoValueSize
+}
+
 // addRow adds the current outer row to the batch, and reports whether it needs a lookup.
 func (m *matchMemo) addRow() (isNew bool, _ error) {
 	isSmall := true
 	m.key = m.key[:0]
 	for index := 0; index < len(m.columns) && isSmall; index++ {
 		value := m.memory.execution.registers[m.columns[index]]
-		if isSmall = value.GetShallowSize() <= maxMemoValueSize && value.GetMemorySize() <= maxMemoValueSize; isSmall {
+		if isSmall = isMemoizable(value); isSmall {
 			m.key = types.AppendValue(m.key, value)
 		}
 	}

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -39,6 +40,11 @@ func NewScalar(statement *Statement) *Scalar {
 
 // Evaluate returns the expression's value. parameters is as for Statement.Start.
 func (s *Scalar) Evaluate(environment *Environment, parameters []types.Datum) (types.Datum, error) {
+	if s.statement.Volatility == builtins.Volatile {
+		if err := environment.RecordEffect(); err != nil {
+			return types.Null, err
+		}
+	}
 	instance := s.instances.takeInstance()
 	if instance == nil {
 		instance = new(scalarInstance)

@@ -21,7 +21,11 @@ type scan struct {
 	// filterDecoder decodes the columns that the filter reads, and decoder the others. Either may be nil.
 	filterDecoder, decoder *table.Decoder
 	stepsPerRow            int
-	first                  firstRead
+	// batchedRowCount is the number of coming rows that batchCalls has covered.
+	batchedRowCount int
+	// needsCallBatch is set once a routine in the filter has read for another row.
+	needsCallBatch bool
+	first          firstRead
 }
 
 // firstRead is the initial memory of a scan's lists, so that a scan with one read is one object.
@@ -87,6 +91,7 @@ func newDecoder(node *plan.Scan, columns []plan.ColumnID) *table.Decoder {
 func (o *scan) reset() {
 	o.reader.reset()
 	o.spans.reset()
+	o.batchedRowCount, o.needsCallBatch = 0, false
 }
 
 // addReads appends the reads for the current registers.
@@ -166,6 +171,12 @@ func (o *scan) lockMatchingRow() (bool, error) {
 func (o *scan) nextBefore(end int) (bool, error) {
 	e := o.execution
 	for {
+		if o.needsCallBatch {
+			var err error
+			if o.batchedRowCount, err = o.batchCalls(end); err != nil {
+				return false, err
+			}
+		}
 		pair, err := o.reader.next(end)
 		if pair == nil {
 			return false, err
@@ -174,7 +185,11 @@ func (o *scan) nextBefore(end int) (bool, error) {
 			return false, err
 		}
 		if o.filter != nil {
-			if passes, err := o.applyFilter(pair); err != nil {
+			e.hasReadingCall = false
+			passes, err := o.applyFilter(pair)
+			o.batchedRowCount--
+			o.needsCallBatch = e.hasReadingCall && o.batchedRowCount < 0
+			if err != nil {
 				return false, err
 			} else if !passes {
 				if o.reader.lock.LocksRows() {

@@ -262,6 +262,10 @@ func (e *execution) read(reads []kv.Read, lock kv.LockMode) ([]kv.Result, error)
 func (e *execution) readWithOptions(reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
 	environment := e.environment
 	options.Before = e.savepoint
+	environment.calls.readCount++
+	if environment.callBatch != nil {
+		return environment.callBatch.read(reads, options)
+	}
 	if options.Lock == kv.LockCandidates {
 		options.PrefetchHints, options.SeenAt = nil, &e.candidatesSeenAt
 	}

@@ -111,6 +111,9 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 	if declared := f.variables[slot]; declared.isConstant && f.values[slot].IsNull() {
 		return sqlstate.Errorf(sqlstate.ErrorInAssignment, `variable "%s" is declared CONSTANT`, declared.name)
 	}
+	if err := f.environment.RecordEffect(); err != nil {
+		return err
+	}
 	planned, parameters, err := open(f)
 	if err != nil {
 		return err
@@ -139,6 +142,9 @@ func (f *frame) createCursor(name string, planned *query, parameters []types.Dat
 }
 
 func (f *frame) getCursorName(slot int) (string, error) {
+	if err := f.environment.RecordEffect(); err != nil {
+		return "", err
+	}
 	if f.values[slot].IsNull() {
 		return "", sqlstate.Errorf(sqlstate.NullValueNotAllowed, `cursor variable "%s" is null`, f.variables[slot].name)
 	}

@@ -1,10 +1,10 @@
 package plpgsql
 
 import (
-	"errors"
 	"slices"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -14,10 +14,6 @@ const others sqlstate.Code = ""
 
 // noActiveHandler is the SQLSTATE of a statement that needs a running exception handler.
 const noActiveHandler sqlstate.Code = "0Z002"
-
-// fatalClasses are the SQLSTATE classes that no handler catches: the session must see conflicts, exhausted budgets,
-// cancellation and lost storage.
-var fatalClasses = []string{"08", "40", "53", "57", "58", "XX"}
 
 // handler is one WHEN clause of an EXCEPTION section.
 type handler struct {
@@ -117,12 +113,12 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 	if err == nil {
 		f.runtime.host.ReleaseSavepoint(savepoint)
 	}
-	if !isCatchable(err) {
+	if !exec.IsCatchable(err) {
 		return result, nil, err
 	}
 	// The error may stem from a provisional read, or follow a violation that is still pending.
 	if earlier := f.checkTransaction(); earlier != nil && !sqlstate.HasCode(earlier, sqlstate.Convert(err).Code) {
-		if err = earlier; !isCatchable(err) {
+		if err = earlier; !exec.IsCatchable(err) {
 			return jump{}, nil, err
 		}
 	}
@@ -135,15 +131,6 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 		}
 	}
 	return jump{}, nil, err
-}
-
-func isCatchable(err error) bool {
-	sqlError, isSQLError := errors.AsType[*sqlstate.Error](err)
-	// A routine that was written for PostgreSQL expects no such wait, and its handler would silently skip the write.
-	if isSQLError && sqlError.Routine == sqlstate.SerializabilityWaitRoutine {
-		return false
-	}
-	return isSQLError && (sqlError.IsRaised() || !slices.Contains(fatalClasses, string(sqlError.Code[:2])))
 }
 
 // stackedItems are the items of GET STACKED DIAGNOSTICS.

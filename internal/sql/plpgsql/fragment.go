@@ -7,6 +7,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/parser"
@@ -284,6 +285,11 @@ const stepsPerQuery, stepsPerExpression = 8, 4
 
 func (f *frame) startQuery(planned *query, parameters []types.Datum) (*exec.Cursor, error) {
 	f.environment.Meter.CountSteps(stepsPerQuery)
+	if planned.Volatility == builtins.Volatile || planned.LocksRows {
+		if err := f.environment.RecordEffect(); err != nil {
+			return nil, err
+		}
+	}
 	if planned.ModifiesData || planned.LocksRows {
 		if err := f.runtime.host.CheckAccessMode(planned.getCommand(), planned.Statement); err != nil {
 			return nil, err

@@ -116,6 +116,9 @@ func (f *frame) runAsInnermost(run func() error) error {
 		f.chargedSize = 0
 	}()
 	if f.program.function.Volatility == catalog.Volatile {
+		if err := f.environment.RecordEffect(); err != nil {
+			return err
+		}
 		defer f.runtime.SwapStableSavepoint(f.runtime.SwapStableSavepoint(0))
 	}
 	if err := f.charge(frameOverhead + len(f.values)*types.DatumSize); err != nil {

@@ -114,6 +114,9 @@ func (r *raiseStatement) run(f *frame) (_ jump, err error) {
 	if r.severity == "" {
 		return jump{}, report
 	}
+	if err := f.environment.RecordEffect(); err != nil {
+		return jump{}, err
+	}
 	// The client must not see a notice that follows a statement which has yet to fail.
 	if err := f.checkTransaction(); err != nil {
 		return jump{}, err
