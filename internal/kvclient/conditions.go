@@ -35,6 +35,7 @@ type conditionSet struct {
 // first that is violated. isBlind is set if the client learns nothing else.
 func (c *conditionSet) checkPending(ctx context.Context, isBlind bool) error {
 	t := c.txn
+	c.applyCheckedRow()
 	if err := t.rows.releaseRejectedRows(ctx); err != nil || len(c.pending) == 0 && len(t.locks.pending.locks) == 0 {
 		return err
 	}
@@ -119,7 +120,7 @@ func (c *conditionSet) findViolatedKey(ctx context.Context, conditions []pending
 		}
 		request, response := message.Request{Body: check, Snapshot: t.snapshot}, message.Response{}
 		// The lock token shows that home was deposed. Nothing would show it of another range.
-		if isBlind && index == 0 && t.homeContact == contactInStatement {
+		if (isBlind || t.locks.token != 0 && t.hasConfirmedSnapshot()) && index == 0 && t.homeContact == contactInStatement {
 			request.Flags |= message.FlagSkipConfirm
 		}
 		if index > 0 {

@@ -8,6 +8,8 @@ import (
 type AdvanceSequence struct {
 	Sequence kv.Sequence
 	Count    int
+	// Row, if set, is the row of the first value. Home locks and checks it if that needs no wait.
+	Row *RowTemplate
 }
 
 // GetType implements Body.
@@ -16,6 +18,7 @@ func (*AdvanceSequence) GetType() Type { return TypeAdvanceSequence }
 func (b *AdvanceSequence) codeFields(c *coder) {
 	codeRecord(c, 1, &b.Sequence, codeSequence)
 	codeInteger(c, 2, &b.Count)
+	codeOptionalRecord(c, 3, &b.Row, codeRowTemplate)
 }
 
 // SetSequence stores the state of the sequence ID.

@@ -44,12 +44,22 @@ func (b *insertBatch) fill(writer *tableWriter, defaultPositions []int, isSingle
 		b.values = b.values[:len(b.values)+b.width]
 		size += types.DatumSize + types.GetRowMemorySize(row)
 	}
+	templatePosition := -1
+	if b.rowCount == 1 && b.isLast {
+		templatePosition = writer.findTemplatePosition(defaultPositions)
+	}
 	for _, position := range defaultPositions {
-		if err := writer.fillDefaults(b.values, position); err != nil {
+		if position == templatePosition {
+			continue
+		} else if err := writer.fillDefaults(b.values, position); err != nil {
 			return err
 		}
 	}
-	return nil
+	if templatePosition < 0 {
+		return nil
+	}
+	writer.describeRow(b.values, templatePosition)
+	return writer.fillDefaults(b.values, templatePosition)
 }
 
 // reset drops the references to values, and the storage of a large batch.

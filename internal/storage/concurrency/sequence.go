@@ -146,6 +146,9 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 	isReserved = isReserved && first == cache.state.LastValue+sequence.Increment
 	details := a.getDetails()
 	details.SequenceState.LastValue, details.SequenceVersion, details.Count = first, stored.Version, allocatedCount
+	if advance.Row != nil && a.tryCheckRow(advance.Row.SubstituteValue(first)) {
+		details.RowCheckedAt = a.appliedVersion
+	}
 	cache.state, cache.releasableIncarnation = next, a.request.Incarnation
 	if isReserved {
 		cache.remainingCount -= allocatedCount

@@ -158,8 +158,7 @@ func (a *attempt) waitForPendingKeysLocked(mutations []message.Mutation) error {
 		mutation := &mutations[index]
 		switch pending := a.view.findPendingLocked(mutation.Key); {
 		case pending == nil:
-		case !mutation.IsWrite && mutation.Condition == message.ConditionExists && pending.isOnePhase && !a.awaitsRequiredKeys &&
-			pending.findWrite(keys.Span{Start: mutation.Key}).Value != nil:
+		case pending.satisfiesRequirement(mutation) && !a.awaitsRequiredKeys:
 			// A row that is updated all the time must not starve the rows that refer to it.
 			a.records[index].Value = presentValue
 		case (a.isSeen(pending) || pending.isOnePhase && a.isPatched(mutation.Key)) && pending.findWrite(keys.Span{Start: mutation.Key}).Value != nil:

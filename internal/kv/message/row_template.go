@@ -1,0 +1,38 @@
+package message
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
+)
+
+// RowTemplate has the locks and conditions of a new row in which kv.SequencePlaceholder stands for a sequence value.
+type RowTemplate struct {
+	// Locks are those of single keys.
+	Locks      []Lock
+	Conditions []Mutation
+}
+
+func codeRowTemplate(c *coder, template *RowTemplate) {
+	codeRecords(c, 1, &template.Locks, codeLock)
+	codeRecords(c, 2, &template.Conditions, codeMutation)
+}
+
+var placeholderKey, placeholderField = fields.AppendIntKey(nil, kv.SequencePlaceholder), fields.AppendInteger(nil, kv.SequencePlaceholder)
+
+// SubstituteValue returns a copy with value in place of the placeholder's encodings in an ascending key column and in a row.
+// Other data can have the same bytes, so the coordinator compares the result with the row that it writes.
+func (t *RowTemplate) SubstituteValue(value int64) *RowTemplate {
+	key, field := fields.AppendIntKey(nil, value), fields.AppendInteger(nil, value)
+	row := &RowTemplate{Locks: slices.Clone(t.Locks), Conditions: slices.Clone(t.Conditions)}
+	for index := range row.Locks {
+		lock := &row.Locks[index]
+		lock.Span.Start, lock.After = bytes.ReplaceAll(lock.Span.Start, placeholderKey, key), bytes.ReplaceAll(lock.After, placeholderField, field)
+	}
+	for index := range row.Conditions {
+		row.Conditions[index].Key = bytes.ReplaceAll(row.Conditions[index].Key, placeholderKey, key)
+	}
+	return row
+}

@@ -1,0 +1,60 @@
+package sql_test
+
+import (
+	"fmt"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+const noteSchema = `CREATE TABLE post (id bigint PRIMARY KEY); INSERT INTO post VALUES (1), (2), (3);
+	CREATE TABLE note (id serial PRIMARY KEY, post_id bigint REFERENCES post, slug text UNIQUE, token uuid DEFAULT gen_random_uuid()); CREATE INDEX ON note (post_id)`
+
+func TestInsertWithASequenceInABlockIsOneRequest(t *testing.T) {
+	connection, sender := connectObserved(t)
+	connection.Run(noteSchema)
+	for _, prefix := range []string{"BEGIN", "BEGIN; INSERT INTO note (post_id) VALUES (1)", "BEGIN; UPDATE post SET id = id WHERE id = 1"} {
+		// A heartbeat or a report of accumulated cost can add a request.
+		leastCount := int64(math.MaxInt64)
+		for range 5 {
+			connection.Run(prefix)
+			sender.requestCount.Store(0)
+			connection.Run("INSERT INTO note (post_id) VALUES (1) RETURNING id")
+			leastCount = min(leastCount, sender.requestCount.Load())
+			connection.Run("COMMIT")
+		}
+		require.EqualValues(t, 1, leastCount, prefix)
+	}
+}
+
+func TestInsertWithASequenceLocksAndChecksItsKeys(t *testing.T) {
+	forEachLayout(t, noteSchema, func(t *testing.T, block, other *sqltest.Connection) {
+		other.Run("SET lock_timeout = 50; INSERT INTO note VALUES (100, 3, 'taken')")
+		for _, test := range []struct {
+			nextID           int
+			values, expected string
+		}{
+			{100, "1, 'free'", "23505"}, {1, "1, 'taken'", "23505"}, {1, "9, 'free'", "23503"},
+			// Home replaces this parent key by the sequence value, and finds that parent.
+			{1, fmt.Sprintf("%d, 'free'", kv.SequencePlaceholder), "23503"},
+		} {
+			block.Run(fmt.Sprintf("SELECT setval('note_id_seq', %d, false); BEGIN", test.nextID))
+			require.Equal(t, test.expected, block.TryRun("INSERT INTO note (post_id, slug) VALUES ("+test.values+")"), test.values)
+			block.Run("ROLLBACK")
+		}
+		block.Run("SELECT setval('note_id_seq', 500, false); BEGIN")
+		block.Run("INSERT INTO note (post_id, slug) VALUES (1, 'first')")
+		for statement, expected := range map[string]string{
+			"INSERT INTO note (id) VALUES (500)": "55P03", "INSERT INTO note (slug) VALUES ('first')": "55P03", "DELETE FROM post WHERE id = 1": "55P03",
+			"DELETE FROM note WHERE post_id = 1": "55P03", "DELETE FROM note WHERE post_id = 2": "", "INSERT INTO note (post_id, slug) VALUES (1, 'second')": "",
+		} {
+			other.Run("BEGIN")
+			require.Equal(t, expected, other.TryRun(statement), statement)
+			other.Run("ROLLBACK")
+		}
+	})
+}
