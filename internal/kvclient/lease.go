@@ -39,6 +39,9 @@ type lease struct {
 	skippedCount int
 	// unusedKeys is message.Heartbeat.UnusedKeys, and immutable.
 	unusedKeys []keys.Span
+	// usedKeys is complete while isIdle is set. contested are the locks that the last reply has asked about.
+	usedKeys  usedKeys
+	contested []message.Lock
 	// recovery is nil, or a message.Heartbeat.Recovery without its locks, which are held, reads and deferred.
 	recovery              *message.Locker
 	held, reads, deferred []message.Lock
@@ -67,11 +70,11 @@ func (l *lease) setCommitID(id message.CommitID) {
 	l.commitID = id
 }
 
-func (l *lease) setIdle(isIdle bool, unusedKeys []keys.Span) {
+func (l *lease) setIdle(isIdle bool, unusedKeys []keys.Span, used usedKeys) {
 	if l != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.isIdle, l.unusedKeys = isIdle, unusedKeys
+		l.isIdle, l.unusedKeys, l.usedKeys = isIdle, unusedKeys, used
 	}
 }
 
@@ -133,13 +136,16 @@ func (l *lease) sendHeartbeat() {
 		return
 	}
 	isIdle := l.isIdle || l.stallsAt != 0 && l.stallsAt <= l.database.client.runtime.Now()
-	runtime, request := l.database.client.runtime, message.Request{Body: &message.Heartbeat{IsBusy: !isIdle, UnusedKeys: l.unusedKeys}, CommitID: l.commitID}
-	l.timer = runtime.AfterFunc(heartbeatInterval/busyHeartbeatCount, l.sendHeartbeat)
+	l.timer = l.database.client.runtime.AfterFunc(heartbeatInterval/busyHeartbeatCount, l.sendHeartbeat)
 	l.skippedCount++
 	// The additional heartbeats leave the allowance of unanswered ones to the regular ones.
 	if pendingCount := l.pendingCount.Load(); !isIdle && pendingCount == 0 || l.skippedCount >= busyHeartbeatCount && pendingCount < maxPendingHeartbeatCount {
 		l.skippedCount = 0
-		l.notifyHome(request)
+		heartbeat := &message.Heartbeat{IsBusy: !isIdle, UnusedKeys: l.unusedKeys}
+		if l.isIdle {
+			heartbeat.KeyUsages = l.usedKeys.describeUsage(l.contested)
+		}
+		l.notifyHome(message.Request{Body: heartbeat, CommitID: l.commitID})
 	}
 }
 
@@ -149,8 +155,11 @@ func (l *lease) notifyHome(request message.Request) {
 	l.pendingCount.Add(1)
 	l.database.client.runtime.Go(func() {
 		defer l.pendingCount.Add(-1)
-		err := l.database.send(context.Background(), l.database.prefix, &request, new(message.Response))
-		if hasStatus(err, message.StatusLocksLost) {
+		var response message.Response
+		err := l.database.send(context.Background(), l.database.prefix, &request, &response)
+		if err == nil {
+			l.recordContestedKeys(response.Details)
+		} else if hasStatus(err, message.StatusLocksLost) {
 			if recovery := l.getRecovery(); recovery != nil {
 				request.Body = &message.Heartbeat{Recovery: recovery}
 				err = l.database.send(context.Background(), l.database.prefix, &request, new(message.Response))
@@ -160,6 +169,15 @@ func (l *lease) notifyHome(request message.Request) {
 			l.terminate(newTerminationError())
 		}
 	})
+}
+
+func (l *lease) recordContestedKeys(details *message.Details) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.contested = nil
+	if details != nil && len(details.LockOwners) > 0 {
+		l.contested = details.LockOwners[0].Awaited
+	}
 }
 
 // stop ends the heartbeats, and reports whether they were still being sent.

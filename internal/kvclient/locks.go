@@ -110,7 +110,7 @@ func (t *txn) DescribeStatement(statement kv.Statement) {
 	t.sequences.template, t.sequences.checkedRow = nil, nil
 	t.homeContact = min(t.homeContact, contactSinceStart)
 	t.unlocked.hasStatementSnapshot = false
-	t.lease.setIdle(false, nil)
+	t.lease.setIdle(false, nil, nil)
 }
 
 // DescribeQuery implements kv.Txn.
@@ -126,7 +126,7 @@ func (t *txn) DescribeQuery(parameters []byte) {
 func (t *txn) MarkIdle() {
 	t.rows.collectUnusedKeys()
 	t.publishLocks()
-	t.lease.setIdle(true, t.rows.listUnusedLocks())
+	t.lease.setIdle(true, t.rows.listUnusedLocks(), t.rows.usedKeys)
 }
 
 // SetLockTimeout implements kv.Txn.

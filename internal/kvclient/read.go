@@ -32,6 +32,7 @@ func (t *txn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions)
 		for index := range reads {
 			pairs[index].Key, results[index].Pairs = reads[index].Start, pairs[index:index+1]
 		}
+		t.rows.recordFoundRows(results)
 		return results, nil
 	}
 	if len(reads) > 0 && t.writes.isEmpty() && !slices.ContainsFunc(reads, isEmptyScan) {

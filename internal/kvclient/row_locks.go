@@ -23,6 +23,7 @@ type rowLocks struct {
 	unusedRowKeys [][]byte
 	// usedIndexes are those in which the transaction has locked an existing row or written.
 	usedIndexes message.IndexSet
+	usedKeys    usedKeys
 }
 
 // lockedRow is a row that the current statement has locked and may write.
@@ -104,14 +105,17 @@ func (r *rowLocks) collectUnusedKeys() {
 func (r *rowLocks) recordFoundRows(results []kv.Result) {
 	for index := range results {
 		for _, pair := range results[index].Pairs {
-			r.markIndexUsed(pair.Key)
-			r.markIndexUsed(pair.GetRowKey())
+			r.markKeyUsed(pair.Key)
+			r.markKeyUsed(pair.GetRowKey())
 		}
 	}
 }
 
-func (r *rowLocks) markIndexUsed(key []byte) {
+func (r *rowLocks) markKeyUsed(key []byte) {
 	r.usedIndexes |= message.MakeIndexSet(keys.Span{Start: key})
+	if r.txn.locks.isInteractive() {
+		r.usedKeys.add(key)
+	}
 }
 
 // listUnusedLocks returns unusedKeys, and the spans of the escalated row locks that stand only for absent rows.
@@ -151,7 +155,7 @@ func (r *rowLocks) trackWrite(key []byte, added *version, isAbsent bool) error {
 	t := r.txn
 	l := &t.locks
 	l.writeAttempt = max(l.writeAttempt, writeTried)
-	r.markIndexUsed(key)
+	r.markKeyUsed(key)
 	if !t.locks.needsWriteLocks() {
 		return nil
 	}

@@ -226,6 +226,8 @@ type Heartbeat struct {
 	// UnusedKeys have a row lock that PostgreSQL would not hold: the row is absent, or its statement did not write it.
 	// A span names an escalated row lock that stands only for absent rows.
 	UnusedKeys []keys.Span
+	// KeyUsages answers the last reply, in whose Details.LockOwners the Awaited locks lie in the transaction's spans.
+	KeyUsages []KeyUsage
 	// Recovery follows StatusLocksLost, with which a new leader asks for the locks that a crash has lost. It takes those
 	// that are free, under a new token.
 	Recovery *Locker
@@ -238,6 +240,18 @@ func (b *Heartbeat) codeFields(c *coder) {
 	codeBool(c, 1, &b.IsBusy)
 	codeSpans(c, 2, &b.UnusedKeys)
 	codeOptionalRecord(c, 3, &b.Recovery, codeLocker)
+	codeRecords(c, 4, &b.KeyUsages, codeKeyUsage)
+}
+
+// KeyUsage says whether a transaction has written Key, or has locked its row.
+type KeyUsage struct {
+	Key    []byte
+	IsUsed bool
+}
+
+func codeKeyUsage(c *coder, usage *KeyUsage) {
+	codeBytes(c, 1, &usage.Key)
+	codeBool(c, 2, &usage.IsUsed)
 }
 
 // Unlock releases the transaction's locks, and refuses its requests that are still on their way.

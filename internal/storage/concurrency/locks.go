@@ -50,6 +50,7 @@ func (a *attempt) enterLocksLocked() error {
 		// During a handover, this table or the next one needs the heartbeat.
 		owner.ExtendLease(heartbeat.IsBusy, a.now)
 		a.tenant.locks.MarkUnused(owner, heartbeat.UnusedKeys)
+		owner.SetKeyUsages(heartbeat.KeyUsages)
 	}
 	if a.view.areLocksFrozenLocked(a.now) {
 		return a.waitForHandoverLocked()
@@ -346,6 +347,10 @@ func (a *attempt) extendLeases(heartbeat *message.Heartbeat) error {
 	return a.withLock(func() error {
 		if own := a.view.findRegistrationLocked(a.request.CommitID); own != nil {
 			own.expiresAt = a.now + locktable.LeaseDuration
+		}
+		if contested := a.tenant.locks.ListContestedKeys(a.tenant.locks.Find(a.request.TxnID)); len(contested) > 0 {
+			a.getDetails().LockOwners = []message.LockOwner{{Awaited: contested}}
+			a.finishLockWorkLocked(0)
 		}
 		return a.recoverLocksLocked(heartbeat)
 	})

@@ -102,6 +102,8 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 	case held.reason == predictedConflict:
 		return !expectsWrite || idleTime >= IdleWaitTimeout
 	case held.reason == explicitConflict || idleTime < IdleWaitTimeout:
+	case now-waiter.request.since < LeaseDuration && !waiter.locker.HasCheckedKeys && slices.ContainsFunc(holder.locks, (*lock).standsForKeys):
+		// The holder's heartbeats have yet to tell whether it has used the key.
 	case idleTime >= TerminationTimeout && !waiter.hasUncheckedKeys:
 		t.end(holder)
 		t.Enter(holder.txnID, new(message.Locker), now).isTerminated = true

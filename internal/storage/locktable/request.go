@@ -196,7 +196,7 @@ func (t *Table) visitBlockers(waiter *Owner, visit func(requested, blocking *loc
 				requested.Mode.IsRead() && other.Mode == message.ModeWrite && slices.Contains(holder.yieldedTo, waiter) {
 				return true
 			}
-			reason := getConflict(requested, other)
+			reason := refineByKeyUsage(getConflict(requested, other), requested, other)
 			if reason == serializationConflict && t.standsForExplicitConflict(requested, other) {
 				reason = explicitConflict
 			}

@@ -240,6 +240,20 @@ func TestWaitForAnEscalatedRowLockEndsOnlyIfThatIsUnused(t *testing.T) {
 	require.Equal(t, IdleHolder, updater.poll())
 }
 
+func TestWaitBehindASpanEndsOnlyForAnUnusedKey(t *testing.T) {
+	for _, mode := range []message.LockMode{message.ModeRow, message.ModeWrite} {
+		f := newFixture(t)
+		idle, usedWaiter, unusedWaiter := f.begin(), f.begin(), f.begin()
+		require.Equal(t, Granted, idle.acquire(message.Lock{Span: tableRead.Span, Mode: mode}))
+		require.Equal(t, Waiting, usedWaiter.acquire(makeLock(mode, 1)))
+		require.Equal(t, Waiting, unusedWaiter.acquire(makeLock(mode, 2)))
+		require.Equal(t, []message.Lock{{Span: keys.Span{Start: makeKey(1)}}, {Span: keys.Span{Start: makeKey(2)}}}, f.ListContestedKeys(f.Find(idle.id)))
+		f.Find(idle.id).SetKeyUsages([]message.KeyUsage{{Key: makeKey(1), IsUsed: true}, {Key: makeKey(2)}})
+		f.advance(2 * TerminationTimeout)
+		require.Equal(t, []Outcome{Waiting, IdleHolder}, []Outcome{usedWaiter.poll(), unusedWaiter.poll()})
+	}
+}
+
 func TestClassWithoutVisibleReadsNeedsNoAdmission(t *testing.T) {
 	f := newFixture(t)
 	commitBlock := func(locks ...message.Lock) {
