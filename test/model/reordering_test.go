@@ -54,12 +54,14 @@ func executeSchedule(applied rule, programs []program, schedule []int) []transac
 	for step, index := range schedule {
 		current := &history[index]
 		if index == blockIndex {
-			if block.endTime = step + 1; isRefused {
+			block.endTime = step + 1
+			if isRefused {
 				return nil
 			}
 			continue
 		}
-		if current.endTime = step + 1; current.startTime == 0 {
+		current.endTime = step + 1
+		if current.startTime == 0 {
 			current.startTime = step + 1
 		}
 		key := current.readKeys[len(current.isChanged)]
@@ -105,7 +107,8 @@ type outcome struct{ historyCount, commitCount, anomalyCount, strictAnomalyCount
 func checkRule(applied rule, hasCache bool) (total outcome) {
 	var readers []program
 	for _, readKeys := range [][]string{{product}, {sale}, {unrelated}, {product, sale}, {sale, product}, {unrelated, sale}} {
-		if readers = append(readers, program{readKeys, false}); hasCache {
+		readers = append(readers, program{readKeys, false})
+		if hasCache {
 			readers = append(readers, program{readKeys, true})
 		}
 	}
@@ -121,7 +124,8 @@ func checkRule(applied rule, hasCache bool) (total outcome) {
 }
 
 func (o *outcome) addHistory(history []transaction) {
-	if o.historyCount++; history == nil {
+	o.historyCount++
+	if history == nil {
 		return
 	}
 	o.commitCount++
