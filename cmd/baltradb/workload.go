@@ -147,6 +147,9 @@ type fleetCommand struct {
 
 func (c *fleetCommand) Run(ctx context.Context) error {
 	return c.runWorkload(func(environment workload.Environment) (*report.Report, error) {
+		if err := c.setHTTPURLs(environment); err != nil {
+			return nil, err
+		}
 		return workload.RunFleet(ctx, environment, c.FleetOptions)
 	})
 }

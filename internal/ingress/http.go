@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"github.com/baltra/baltradb/internal/rawio"
 )
 
 // ConfigureHTTPServer registers the connections of an HTTP/1 server, and queues the key exchanges of its TLSConfig. A handler calls
@@ -21,11 +23,7 @@ func (c *Controller) ConfigureHTTPServer(server *http.Server) {
 	}
 	var tickets sync.Map
 	server.ConnContext = func(ctx context.Context, transport net.Conn) context.Context {
-		socket := transport
-		if secured, isTLS := transport.(*tls.Conn); isTLS {
-			socket = secured.NetConn()
-		}
-		ticket := c.Register(socket)
+		ticket := c.Register(rawio.UnwrapConn(transport))
 		tickets.Store(transport, ticket)
 		return context.WithValue(ctx, ticketKey{}, ticket)
 	}
@@ -36,7 +34,7 @@ func (c *Controller) ConfigureHTTPServer(server *http.Server) {
 		case http.StateActive:
 			ticket.moveTo(&c.unauthenticated)
 		case http.StateIdle:
-			ticket.moveTo(&c.idle)
+			ticket.MarkIdle()
 		case http.StateHijacked: // The handler releases the ticket.
 			tickets.Delete(transport)
 		case http.StateClosed:
@@ -44,6 +42,17 @@ func (c *Controller) ConfigureHTTPServer(server *http.Server) {
 			ticket.Release()
 		}
 	}
+}
+
+// MarkIdle follows a request. The Controller may close the connection until the next Release.
+func (t *Ticket) MarkIdle() { t.moveTo(&t.controller.idle) }
+
+// GetSocket returns the registered connection, or nil for a nil Ticket.
+func (t *Ticket) GetSocket() net.Conn {
+	if t == nil {
+		return nil
+	}
+	return t.socket
 }
 
 // ExemptRoutes keeps a connection open while handler serves a path with one of pathPrefixes. Those routes must answer an

@@ -72,6 +72,13 @@ const (
 	contactInStatement
 )
 
+func (t *txn) recordConfirmation(digest kv.LoginDigest) {
+	t.homeContact = contactInStatement
+	if t.locks.options.LoginDigest != nil {
+		*t.locks.options.LoginDigest = digest
+	}
+}
+
 type droppedSpan struct {
 	span     keys.Span
 	position kv.Savepoint
@@ -153,7 +160,7 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 		t.costs.markAdmitted()
 	}
 	if isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0 {
-		t.homeContact = contactInStatement
+		t.recordConfirmation(response.LoginDigest)
 	}
 	if response.NeedsUpload {
 		t.uploadVersion = max(t.uploadVersion, response.Version)

@@ -6,12 +6,12 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/binary"
-	"net"
 	"slices"
 	"sync/atomic"
 
 	"github.com/xdg-go/scram"
 
+	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -114,7 +114,7 @@ func (c *connection) startTLS() error {
 	if err != nil {
 		return err
 	}
-	transport := tls.Server(&prefixedConnection{Conn: c.socket, prefix: c.input.data[c.input.start:c.input.end]}, endpoint.config)
+	transport := tls.Server(&rawio.PrefixedConn{Conn: c.socket, Prefix: c.input.data[c.input.start:c.input.end]}, endpoint.config)
 	c.transport, c.certificateHash, c.input = transport, endpoint.certificateHash, inputBuffer{}
 	if err := transport.Handshake(); err != nil {
 		return err
@@ -122,21 +122,4 @@ func (c *connection) startTLS() error {
 		return newFatalError(sqlstate.ProtocolViolation, "received direct SSL connection request without ALPN protocol negotiation extension")
 	}
 	return c.negotiate()
-}
-
-// prefixedConnection reads bytes that were already received before those of Conn.
-type prefixedConnection struct {
-	net.Conn
-	prefix []byte
-}
-
-func (c *prefixedConnection) Read(destination []byte) (int, error) {
-	if c.prefix == nil {
-		return c.Conn.Read(destination)
-	}
-	size := copy(destination, c.prefix)
-	if c.prefix = c.prefix[size:]; len(c.prefix) == 0 {
-		c.prefix = nil
-	}
-	return size, nil
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
@@ -118,6 +119,7 @@ type node struct {
 	peers        *peer.Network
 	engine       *sql.Engine
 	sqlServer    *pgwire.Server
+	neonHandler  *sqlhttp.Handler
 	health       *healthState
 	tenants      *tenant.Service
 }
@@ -167,15 +169,15 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 		AllowPlaintext: config.Security.AllowsPlaintext,
 		Logger:         config.Logger,
 	})
+	n.neonHandler = sqlhttp.NewHandler(n.engine, n.sqlServer)
 	return n
 }
 
 // makeMuxes returns the routes of each HTTP address.
 func (n *node) makeMuxes() map[string]*http.ServeMux {
 	clientMux := http.NewServeMux()
-	neonHandler := sqlhttp.NewHandler(n.engine, n.sqlServer)
-	clientMux.Handle("/sql", neonHandler)
-	clientMux.Handle("/v2", neonHandler)
+	clientMux.Handle("/sql", n.neonHandler)
+	clientMux.Handle("/v2", n.neonHandler)
 
 	listTokens := func() []string { return n.config.Security.ListAdminTokens(n.control.GetIdentity().AdminToken) }
 	adminAddress, adminMux := cmp.Or(n.config.AdminAddress, n.config.HTTPAddress), clientMux
@@ -251,8 +253,13 @@ func (n *node) serve(ctx context.Context) error {
 	group.Go(func() error { return n.followRequiredVersion(ctx) })
 	go n.tenants.FollowDefaultBudget(ctx)
 	group.Go(func() error { return n.sqlServer.Serve(listener) })
+	var runningServers sync.WaitGroup
 	for httpListener, server := range servers {
-		group.Go(func() error { return process.RunHTTPServer(ctx, server, httpListener) })
+		runningServers.Add(1)
+		group.Go(func() error {
+			defer runningServers.Done()
+			return process.RunHTTPServer(ctx, server, httpListener)
+		})
 	}
 	config.Logger.Info("serving", "sql_address", config.SQLAddress, "http_address", config.HTTPAddress)
 
@@ -263,6 +270,12 @@ func (n *node) serve(ctx context.Context) error {
 		if err := n.engine.DrainForwarded(shutdownContext); err != nil {
 			config.Logger.Warn("abandoned statements of other query nodes that were still running", "error", err)
 		}
+		return nil
+	})
+	group.Go(func() error {
+		n.neonHandler.StartDraining()
+		runningServers.Wait()
+		n.neonHandler.Shutdown(shutdownContext)
 		return nil
 	})
 	if err := n.sqlServer.Shutdown(shutdownContext); err != nil {

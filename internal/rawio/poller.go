@@ -22,6 +22,17 @@ type descriptorOwner interface {
 // SetReader lets the event loop poll c whenever that is enabled. Only reader may then read.
 func (c *Conn) SetReader(reader *eventloop.Task) { c.reader, c.peek = reader, c.peekOnce }
 
+// RemoveReader undoes SetReader. Only that task may call it, and no write may be running.
+func (c *Conn) RemoveReader() error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.reader = nil
+	if c.socket == nil {
+		return nil
+	}
+	return c.changePoller()
+}
+
 func (c *Conn) prepareTaskRead() {
 	if isEnabled := eventloop.CountRead(); isEnabled != (c.socket != nil) && c.writeMutex.TryLock() {
 		// After a failure, such as a lack of file descriptors, c keeps its poller.

@@ -57,17 +57,18 @@ type round struct {
 type waiter struct {
 	event     eventloop.Event
 	copyIndex int
-	// version is the result of CheckFreshness.
-	version kv.Version
+	// These are the results of CheckFreshness.
+	version     kv.Version
+	loginDigest kv.LoginDigest
 }
 
 var roundPool = sync.Pool{New: func() any { return new(round) }}
 
 // CheckFreshness implements kvclient.DatabaseCache.
-func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) kv.Version {
+func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) (kv.Version, kv.LoginDigest) {
 	checked := d.current.Load()
 	if checked == nil || checked.getPosition().StreamID == 0 {
-		return 0
+		return 0, 0
 	}
 	own, quorum := d.cache.waiterPool.Get().(*waiter), d.cache.config.Router.FindQuorum(d.source.GetPrefix(), isUrgent)
 	owned, isPaced := d.cache.joinRound(own, checked, quorum, isUrgent)
@@ -77,10 +78,10 @@ func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) kv.Version
 		d.cache.runRound(ctx, owned, quorum)
 	}
 	if isCanceled {
-		return 0
+		return 0, 0
 	}
 	defer d.cache.waiterPool.Put(own)
-	return own.version
+	return own.version, own.loginDigest
 }
 
 // joinRound returns the round if the caller has become its owner.
@@ -146,7 +147,7 @@ func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum) {
 		checked.applyUpdate(r.body.Checks[index].Offset, &updates[index])
 	}
 	for index, woken := range r.waiters {
-		woken.version = updates[woken.copyIndex].Version
+		woken.version, woken.loginDigest = updates[woken.copyIndex].Version, updates[woken.copyIndex].LoginDigest
 		if index > 0 {
 			woken.event.Set()
 		}

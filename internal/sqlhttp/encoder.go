@@ -3,10 +3,8 @@ package sqlhttp
 import (
 	"bytes"
 	"encoding/json"
-	"fmt"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -15,7 +13,7 @@ import (
 
 // encoder is the sql.Client of one request. It writes each result as a JSON object.
 type encoder struct {
-	writer http.ResponseWriter
+	responder responder
 	// The driver sets both: every value is then a string, and a row is an array instead of an object.
 	isRawText, isArrayMode bool
 	// text is scratch space for one value.
@@ -23,12 +21,16 @@ type encoder struct {
 }
 
 func (e *encoder) AppendDescription(output []byte, result *sql.Result) []byte {
-	output = fmt.Appendf(output, `{"rowAsArray":%t,"fields":[`, e.isArrayMode)
+	output = append(strconv.AppendBool(append(output, `{"rowAsArray":`...), e.isArrayMode), `,"fields":[`...)
+	appendNumber := func(prefix string, value int64) { output = strconv.AppendInt(append(output, prefix...), value, 10) }
 	for _, column := range result.Columns {
 		output = appendJSONString(append(appendSeparator(output), `{"name":`...), column.Name)
-		output = fmt.Appendf(output,
-			`,"dataTypeID":%d,"tableID":%d,"columnID":%d,"dataTypeSize":%d,"dataTypeModifier":%d,"format":"text"}`,
-			column.Type.GetWireOID(), column.TableOID, column.Number, column.Type.Length, column.Type.Typmod)
+		appendNumber(`,"dataTypeID":`, int64(column.Type.GetWireOID()))
+		appendNumber(`,"tableID":`, int64(column.TableOID))
+		appendNumber(`,"columnID":`, int64(column.Number))
+		appendNumber(`,"dataTypeSize":`, int64(column.Type.Length))
+		appendNumber(`,"dataTypeModifier":`, int64(column.Type.Typmod))
+		output = append(output, `,"format":"text"}`...)
 	}
 	return append(output, `],"rows":[`...)
 }
@@ -92,12 +94,7 @@ func (e *encoder) AppendCompletion(output []byte, _ *sql.Result, tag []byte) []b
 // AppendNotice drops the notice: the response has no field for it.
 func (e *encoder) AppendNotice(output []byte, _ *sqlstate.Error) []byte { return output }
 
-func (e *encoder) Send(output []byte) error {
-	_ = http.NewResponseController(e.writer).SetWriteDeadline(time.Now().Add(transferTimeout))
-	e.writer.Header().Set("Content-Length", strconv.Itoa(len(output)))
-	_, err := e.writer.Write(output)
-	return err
-}
+func (e *encoder) Send(output []byte) error { return e.responder.sendResponse(http.StatusOK, output) }
 
 // appendSeparator appends a comma unless an array or an object has just been opened.
 func appendSeparator(output []byte) []byte {

@@ -6,17 +6,16 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"errors"
-	"io"
 	"net/http"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
-	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/tenant"
@@ -32,131 +31,133 @@ const (
 	refusalRatePerSecond = 200
 )
 
-type handler struct {
+// Handler serves both endpoints. The caller provides TLS.
+type Handler struct {
+	http.ServeMux
 	engine       *sql.Engine
 	wire         *pgwire.Server
 	refusalPacer *tenant.RefusalPacer
 	logins       *otter.Cache[loginKey, *sql.LoginRecord]
+	// connections counts those that have left net/http.
+	connections        sync.WaitGroup
+	drainContext       context.Context
+	cancelDrainContext context.CancelFunc
 }
 
-// NewHandler returns the handler of both endpoints. The caller provides TLS.
-func NewHandler(engine *sql.Engine, wire *pgwire.Server) http.Handler {
-	h, router := &handler{engine: engine, wire: wire, refusalPacer: tenant.NewRefusalPacer(refusalRatePerSecond), logins: newLoginCache()}, http.NewServeMux()
-	router.HandleFunc("POST /sql", h.serveQuery)
-	router.HandleFunc("OPTIONS /sql", servePreflight)
-	router.HandleFunc("GET /v2", h.serveTunnel)
-	return router
+// NewHandler returns a Handler. It takes over keep-alive connections only from a server with ingress.Controller.ConfigureHTTPServer,
+// which must have an IdleTimeout and an ErrorLog.
+func NewHandler(engine *sql.Engine, wire *pgwire.Server) *Handler {
+	h := &Handler{engine: engine, wire: wire, refusalPacer: tenant.NewRefusalPacer(refusalRatePerSecond), logins: newLoginCache()}
+	h.drainContext, h.cancelDrainContext = context.WithCancel(context.Background())
+	h.HandleFunc("POST /sql", h.serveQuery)
+	h.HandleFunc("OPTIONS /sql", servePreflight)
+	h.HandleFunc("GET /v2", h.serveTunnel)
+	return h
+}
+
+// StartDraining closes each connection that has left net/http, after its running request.
+func (h *Handler) StartDraining() { h.cancelDrainContext() }
+
+// Shutdown follows that of the servers. It drains the connections, until ctx is done.
+func (h *Handler) Shutdown(ctx context.Context) {
+	h.StartDraining()
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		h.connections.Wait()
+		cancel()
+	}()
+	<-ctx.Done()
 }
 
 // servePreflight allows every origin: a request carries its own password, and no cookie.
 func servePreflight(writer http.ResponseWriter, _ *http.Request) {
-	writer.Header().Set("Access-Control-Allow-Origin", "*")
+	writer.Header().Set(allowOriginHeader, "*")
 	writer.Header().Set("Access-Control-Allow-Headers", "*, Authorization")
 	writer.Header().Set("Access-Control-Max-Age", "86400")
 	writer.WriteHeader(http.StatusNoContent)
 }
 
-// serveQuery answers every failure with status 400, the only one for which the driver keeps the SQLSTATE.
-func (h *handler) serveQuery(writer http.ResponseWriter, request *http.Request) {
-	writer.Header().Set("Content-Type", "application/json")
-	writer.Header().Set("Access-Control-Allow-Origin", "*")
-	credentials, err := parseCredentials(request.Header.Get("Neon-Connection-String"))
-	if err == nil {
-		err = h.runRequest(writer, request, credentials)
+func (h *Handler) serveQuery(writer http.ResponseWriter, request *http.Request) {
+	body := &streamedBody{writer: writer, source: http.MaxBytesReader(writer, request.Body, maxRequestSize)}
+	defer body.release()
+	x := &exchange{ctx: request.Context(), clientAddress: request.RemoteAddr, responder: body, body: body}
+	for name, values := range request.Header {
+		x.header.addField(name, values[0])
 	}
-	if err == nil {
-		return
+	if h.answerQuery(x) {
+		h.takeOverConnection(writer, request)
 	}
-	if sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) || sqlstate.HasCode(err, sqlstate.TooManyConnections) {
-		h.refusalPacer.DelayRefusal(request.Context(), credentials.databaseName)
-	}
-	writer.WriteHeader(http.StatusBadRequest)
-	_ = json.NewEncoder(writer).Encode(makeErrorBody(sqlstate.Convert(err)))
 }
 
-func (h *handler) runRequest(writer http.ResponseWriter, request *http.Request, credentials credentials) error {
-	options := sql.SessionOptions{Parameters: credentials.parameters, IsSingleRequest: true, Client: &encoder{
-		writer:      writer,
-		isRawText:   request.Header.Get("Neon-Raw-Text-Output") == "true",
-		isArrayMode: request.Header.Get("Neon-Array-Mode") == "true",
-	}}
-	options.ClientAddress = request.RemoteAddr
-	body := chargedReader{source: http.MaxBytesReader(writer, request.Body, maxRequestSize)}
-	defer body.release()
-	getText := sync.OnceValues(func() ([]byte, error) { return readBody(writer, &body) })
-	return h.runWithLogin(request.Context(), credentials, func(login *sql.Login, awaitLogin func() error) error {
-		options.AwaitLogin = awaitLogin
-		session, err := login.OpenSession(options)
-		if err != nil {
-			return err
-		}
-		defer session.Close()
-		if awaitLogin != nil {
+// answerQuery answers every failure with status 400, the only one for which the driver keeps the SQLSTATE.
+func (h *Handler) answerQuery(x *exchange) (hasSucceeded bool) {
+	client, err := x.getCredentials()
+	if err == nil {
+		err = h.runWithLogin(x, client)
+	}
+	if err == nil {
+		return true
+	}
+	if sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) || sqlstate.HasCode(err, sqlstate.TooManyConnections) {
+		x.detachTask()
+		h.refusalPacer.DelayRefusal(x.ctx, client.databaseName)
+	}
+	body, _ := json.Marshal(makeErrorBody(sqlstate.Convert(err))) // It has only strings.
+	_ = x.responder.sendResponse(http.StatusBadRequest, append(body, '\n'))
+	return false
+}
+
+// runSession sends nothing if it fails. awaitLogin is sql.SessionOptions.AwaitLogin.
+func (x *exchange) runSession(login *sql.Login, parameters [][2]string, awaitLogin func() error) (err error) {
+	options := sql.SessionOptions{
+		Parameters: parameters, IsSingleRequest: true, ClientAddress: x.clientAddress, AwaitLogin: awaitLogin,
+		Client: &encoder{responder: x.responder, isRawText: x.header.rawTextOutput == "true", isArrayMode: x.header.arrayMode == "true"},
+	}
+	var session *sql.Session
+	var isLoginWatched atomic.Bool
+	watchLogin := func() {
+		if awaitLogin != nil && !isLoginWatched.Swap(true) {
 			go func() {
 				if awaitLogin() != nil {
 					session.Interrupt(errLoginOutdated)
 				}
 			}()
 		}
-		if body.account == nil {
-			body.account, body.source = session.GetMemoryAccount(), admission.NewPacedReader(body.source, session.PaceInput)
-		}
-		text, err := getText()
-		if err != nil {
-			return err
-		}
-		return answerRequest(session, request, text)
-	})
-}
-
-func readBody(writer http.ResponseWriter, body io.Reader) ([]byte, error) {
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(transferTimeout))
-	text, err := io.ReadAll(body)
-	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
-		return nil, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "request body exceeds the limit of %d bytes", maxRequestSize)
-	} else if err != nil {
-		return nil, err
 	}
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Time{})
-	return text, nil
-}
-
-// answerRequest sends nothing if it fails.
-func answerRequest(session *sql.Session, request *http.Request, text []byte) error {
-	defer context.AfterFunc(request.Context(), func() { session.Interrupt(sql.ErrDisconnected) })()
+	isLoginWatched.Store(true) // Until the session exists.
+	if c := x.connection; c != nil {
+		// A short query's own reply from storage confirms its login, so only a long one needs a concurrent check.
+		options.Coroutine, options.IsDisconnected = c.task, func() bool {
+			watchLogin()
+			return rawio.IsClosedByPeer(c.socket)
+		}
+	}
+	if session, err = login.OpenSession(options); err != nil {
+		return err
+	}
+	defer session.Close()
+	isLoginWatched.Store(false)
+	if x.connection == nil {
+		watchLogin()
+		defer context.AfterFunc(x.ctx, func() { session.Interrupt(sql.ErrDisconnected) })()
+	}
+	text, err := x.readText(session)
+	if err != nil {
+		return err
+	}
 	session.Resume()
 	defer session.Suspend()
-	if err := executeRequest(session, text, request.Header); err != nil {
+	if err := executeRequest(session, text, x.header.batchReadOnly == "true"); err != nil {
 		return err
 	}
-	if err := session.RequireLogin(); err != nil {
-		return err
+	if !login.IsConfirmedBy(session) {
+		if err := session.RequireLogin(); err != nil {
+			return err
+		}
 	}
 	// The status has been sent, so a failure cannot be reported.
-	_ = session.Flush()
+	_ = session.FlushLast()
 	return nil
-}
-
-// chargedReader charges the tenant for a request as it arrives.
-type chargedReader struct {
-	source       io.Reader
-	account      *admission.MemoryAccount
-	reservedSize int64
-}
-
-func (r *chargedReader) Read(destination []byte) (int, error) {
-	count, err := r.source.Read(destination)
-	if err := r.account.Reserve(int64(count * decodedSizeFactor)); err != nil {
-		return 0, err
-	}
-	r.reservedSize += int64(count * decodedSizeFactor)
-	return count, err
-}
-
-func (r *chargedReader) release() {
-	if r.reservedSize > 0 {
-		r.account.Release(r.reservedSize)
-	}
 }
 
 // errorBody has the field names of node-postgres's DatabaseError.

@@ -3,9 +3,9 @@ package sqlhttp
 import (
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"strings"
 	"testing"
 	"time"
@@ -16,6 +16,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 	"github.com/baltra/baltradb/internal/tenant"
@@ -28,13 +29,27 @@ type testClient struct {
 	node                  *sqltest.Node
 }
 
+func startServer(t *testing.T, node *sqltest.Node) (_ *Handler, url string) {
+	handler := NewHandler(node.Engine, node.Server)
+	server := process.Security{}.NewHTTPServer(handler, slog.Default())
+	node.Engine.GetIngress().ConfigureHTTPServer(server)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	served := make(chan error, 1)
+	go func() { served <- process.RunHTTPServer(t.Context(), server, listener) }()
+	t.Cleanup(func() {
+		require.NoError(t, <-served)
+		handler.Shutdown(context.Background())
+	})
+	return handler, "http://" + listener.Addr().String()
+}
+
 func startEndpoint(t *testing.T) testClient {
 	node := sqltest.StartNode(t)
-	server := httptest.NewServer(NewHandler(node.Engine, node.Server))
-	t.Cleanup(server.Close)
+	_, endpoint := startServer(t, node)
 	url := node.CreateDatabase("shop")
 	sqltest.Connect(t, url).Run("CREATE TABLE t (id int PRIMARY KEY, name text)")
-	return testClient{t, server.URL, url, []string{"Neon-Raw-Text-Output", "Neon-Array-Mode"}, node}
+	return testClient{t, endpoint, url, []string{"Neon-Raw-Text-Output", "Neon-Array-Mode"}, node}
 }
 
 // post sends the driver's headers, sets each of flagHeaders to true, and returns the response's body.

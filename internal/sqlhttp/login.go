@@ -53,7 +53,7 @@ func newLoginCache() *otter.Cache[loginKey, *sql.LoginRecord] {
 }
 
 // logIn checks the password against a header that was read after the request arrived.
-func (h *handler) logIn(ctx context.Context, client credentials) (*sql.Login, error) {
+func (h *Handler) logIn(ctx context.Context, client credentials) (*sql.Login, error) {
 	login, err := h.engine.StartLogin(ctx, client.userName, client.databaseName)
 	if err == nil {
 		err = login.CheckPassword(ctx, client.password)
@@ -64,13 +64,15 @@ func (h *handler) logIn(ctx context.Context, client credentials) (*sql.Login, er
 	return login, err
 }
 
-// runWithLogin calls run with a valid login. If the same credentials were valid before, it first tries the earlier login
+// runWithLogin runs a session with a valid login. If the same credentials were valid before, it first tries the earlier login
 // while it checks the current one, which saves a query without effects one round trip to storage.
-func (h *handler) runWithLogin(ctx context.Context, client credentials, run func(login *sql.Login, awaitLogin func() error) error) error {
+func (h *Handler) runWithLogin(x *exchange, client credentials) error {
+	ctx := x.ctx
 	getCurrent := idlesync.OnceValues(func() (*sql.Login, error) { return h.logIn(ctx, client) })
 	earlier, ticket := h.findEarlierLogin(client), ingress.GetTicket(ctx)
 	// Known credentials on a reused connection are a statement, which the overload gate schedules.
 	if earlier == nil || !ticket.HasLogin() {
+		x.detachTask()
 		if err := ticket.WaitForLogin(ctx, client.databaseName); err != nil {
 			return err
 		}
@@ -83,7 +85,13 @@ func (h *handler) runWithLogin(ctx context.Context, client credentials, run func
 			}
 			return nil
 		}
-		if err := run(earlier, awaitLogin); awaitLogin() == nil {
+		// A session succeeds only with a valid login.
+		err := x.runSession(earlier, client.parameters, awaitLogin)
+		if err == nil {
+			return nil
+		}
+		x.detachTask()
+		if awaitLogin() == nil {
 			return err
 		}
 	}
@@ -93,10 +101,10 @@ func (h *handler) runWithLogin(ctx context.Context, client credentials, run func
 	}
 	ticket.Release()
 	h.logins.Set(client.key, current.MakeRecord())
-	return run(current, nil)
+	return x.runSession(current, client.parameters, nil)
 }
 
-func (h *handler) findEarlierLogin(client credentials) *sql.Login {
+func (h *Handler) findEarlierLogin(client credentials) *sql.Login {
 	if record, isPresent := h.logins.GetIfPresent(client.key); isPresent {
 		return record.Reuse()
 	}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -22,23 +21,40 @@ import (
 // slowLoginCluster delays each read of a header, so that a request's statement would finish first.
 type slowLoginCluster struct {
 	kv.Cluster
-	isSlow atomic.Bool
+	isSlow    atomic.Bool
+	openCount atomic.Int64
 }
 
 func (c *slowLoginCluster) OpenDatabase(ctx context.Context, name string, version kv.Version) (kv.Database, kv.Header, kv.Catalog, error) {
+	c.openCount.Add(1)
 	if c.isSlow.Load() {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return c.Cluster.OpenDatabase(ctx, name, version)
 }
 
+func TestReadOnKeepAliveConnectionReadsNoHeader(t *testing.T) {
+	storage := storagetest.NewCluster(t)
+	cluster := &slowLoginCluster{Cluster: storage}
+	node := sqltest.StartNodeWithOptions(t, storage, sql.Options{Cluster: cluster}, pgwire.Options{})
+	_, endpoint := startServer(t, node)
+	client := testClient{t: t, endpoint: endpoint, databaseURL: node.CreateDatabase("shop")}
+	client.post(http.StatusOK, `{"query": "CREATE TABLE t (id int)"}`)
+	const repetitionCount = 100
+	for range repetitionCount {
+		client.post(http.StatusOK, `{"query": "SELECT * FROM t"}`)
+		client.post(http.StatusOK, `{"query": "SELECT 1"}`)
+	}
+	// A query that a busy machine delays reads one.
+	require.Less(t, cluster.openCount.Load(), int64(repetitionCount))
+}
+
 func TestRequestWithReplacedPasswordHasNoEffect(t *testing.T) {
 	storage := storagetest.NewCluster(t)
 	cluster := &slowLoginCluster{Cluster: storage}
 	node := sqltest.StartNodeWithOptions(t, storage, sql.Options{Cluster: cluster}, pgwire.Options{})
-	server := httptest.NewServer(NewHandler(node.Engine, node.Server))
-	defer server.Close()
-	client := testClient{t: t, endpoint: server.URL, databaseURL: node.CreateDatabase("shop")}
+	_, endpoint := startServer(t, node)
+	client := testClient{t: t, endpoint: endpoint, databaseURL: node.CreateDatabase("shop")}
 	observer := sqltest.Connect(t, client.databaseURL)
 	observer.Run(`CREATE TABLE t (id int); CREATE SEQUENCE s;
 		CREATE FUNCTION allocate() RETURNS bigint STABLE LANGUAGE sql AS $$ SELECT nextval('s') $$;

@@ -2,7 +2,6 @@ package sqlhttp
 
 import (
 	"encoding/json"
-	"net/http"
 	"unicode/utf8"
 
 	"github.com/baltra/baltradb/internal/sql"
@@ -21,7 +20,7 @@ type queryBody struct {
 }
 
 // executeRequest leaves the response in the session's output.
-func executeRequest(session *sql.Session, text []byte, header http.Header) error {
+func executeRequest(session *sql.Session, text []byte, isReadOnly bool) error {
 	// The JSON decoder would replace each invalid byte by U+FFFD.
 	if !utf8.Valid(text) {
 		return sqlstate.Errorf(sqlstate.CharacterNotInRepertoire, "request body is not valid UTF-8")
@@ -38,7 +37,7 @@ func executeRequest(session *sql.Session, text []byte, header http.Header) error
 	}
 	session.StartBatch()
 	// Every isolation level runs as serializable, and a read-only transaction never waits.
-	if header.Get("Neon-Batch-Read-Only") == "true" {
+	if isReadOnly {
 		if err := executeQuery(session, queryBody{Query: new("SET TRANSACTION READ ONLY")}, false); err != nil {
 			return err
 		}

@@ -15,7 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/ingress"
 )
 
-func (h *handler) serveTunnel(writer http.ResponseWriter, request *http.Request) {
+func (h *Handler) serveTunnel(writer http.ResponseWriter, request *http.Request) {
 	recorder := &hijackRecorder{ResponseWriter: writer}
 	socket, err := websocket.Accept(recorder, request, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
 	if err == nil {

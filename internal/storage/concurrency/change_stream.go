@@ -138,7 +138,9 @@ func (s *changeStream) readLocked(offset uint64, now time.Duration) message.Stre
 		// An intent may belong to a commit below the applied version, or to one that has been acknowledged.
 		return message.StreamUpdate{Outcome: message.StreamUnavailable}
 	}
-	return message.StreamUpdate{Events: s.events[offset-s.startOffset:], Version: v.leader.getAppliedVersion(), SchemaVersion: v.header.SchemaVersion}
+	return message.StreamUpdate{
+		Events: s.events[offset-s.startOffset:], Version: v.leader.getAppliedVersion(), SchemaVersion: v.header.SchemaVersion, LoginDigest: v.header.ComputeLoginDigest(),
+	}
 }
 
 func (a *attempt) readStream(body *message.ReadStream) error {
