@@ -33,8 +33,9 @@ func (s *byteSize) UnmarshalText(text []byte) error {
 
 // joinFlags say how to reach the storage nodes.
 type joinFlags struct {
-	Join              []string `required:"" placeholder:"ADDR" help:"Addresses of some storage nodes."`
-	ClusterSecretFile string   `type:"existingfile" placeholder:"FILE" help:"File of at least 32 random bytes, the same on all nodes, by which they authenticate each other. Required off loopback."`
+	Join               []string `required:"" placeholder:"ADDR" help:"Addresses of some storage nodes."`
+	ClusterSecretFile  string   `type:"existingfile" placeholder:"FILE" help:"File of at least 32 random bytes, the same on all nodes, by which they authenticate each other. Required off loopback."`
+	AcceptedSecretFile []string `type:"existingfile" placeholder:"FILE" help:"Other cluster secrets that this node accepts from its peers, during a rotation."`
 }
 
 func (f joinFlags) Validate() error {
@@ -47,7 +48,7 @@ func (f joinFlags) Validate() error {
 }
 
 func (f joinFlags) makeControlConfig(logger *slog.Logger) control.Config {
-	return control.Config{JoinAddresses: f.Join, SecretFile: f.ClusterSecretFile, Logger: logger}
+	return control.Config{JoinAddresses: f.Join, SecretFile: f.ClusterSecretFile, AcceptedSecretFiles: f.AcceptedSecretFile, Logger: logger}
 }
 
 // nodeFlags are common to both node kinds.

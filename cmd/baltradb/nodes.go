@@ -74,21 +74,22 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		group.Go(func() error { return security.ServeHTTP(ctx, listener, mux, logger) })
 	}
 	err = storagenode.Run(ctx, storage.Config{
-		DataDirectory:    c.DataDir,
-		ListenAddress:    c.Listen,
-		AdvertiseAddress: c.Advertise,
-		JoinAddresses:    c.Join,
-		FailureDomain:    c.FailureDomain,
-		SecretFile:       c.ClusterSecretFile,
-		ReadLease:        c.ReadLease,
-		AcceptsOldDisk:   c.AcceptOldDisk,
-		CacheSize:        cacheSize,
-		Backup:           backupConfig,
-		Placement:        c.Placement.makeConfig(),
-		Logger:           logger,
-		Registerer:       registry,
-		SetHealthCheck:   func(check func() error) { checkHealth.Store(&check) },
-		OnServing:        func(_ kv.NodeID, joined control.Identity) { identity.Store(&joined) },
+		DataDirectory:       c.DataDir,
+		ListenAddress:       c.Listen,
+		AdvertiseAddress:    c.Advertise,
+		JoinAddresses:       c.Join,
+		FailureDomain:       c.FailureDomain,
+		SecretFile:          c.ClusterSecretFile,
+		AcceptedSecretFiles: c.AcceptedSecretFile,
+		ReadLease:           c.ReadLease,
+		AcceptsOldDisk:      c.AcceptOldDisk,
+		CacheSize:           cacheSize,
+		Backup:              backupConfig,
+		Placement:           c.Placement.makeConfig(),
+		Logger:              logger,
+		Registerer:          registry,
+		SetHealthCheck:      func(check func() error) { checkHealth.Store(&check) },
+		OnServing:           func(_ kv.NodeID, joined control.Identity) { identity.Store(&joined) },
 	})
 	if ctx.Err() == nil {
 		return err

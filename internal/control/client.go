@@ -29,7 +29,9 @@ type Config struct {
 	JoinAddresses []string
 	// SecretFile is the path of the cluster secret. Without it, only loopback addresses are allowed.
 	SecretFile string
-	Logger     *slog.Logger
+	// AcceptedSecretFiles hold other secrets that peers may have during a rotation.
+	AcceptedSecretFiles []string
+	Logger              *slog.Logger
 	// Network is rpc.Config.Network.
 	Network network.Network
 	// MaxVersion is rpc.Config.MaxVersion.
@@ -51,7 +53,7 @@ func openEndpoint(config Config) (*rpc.Endpoint, error) {
 	if len(config.JoinAddresses) == 0 {
 		return nil, errors.New("at least one join address is required")
 	}
-	credentials, err := rpc.LoadCredentials(config.SecretFile)
+	credentials, err := rpc.LoadCredentials(config.SecretFile, config.AcceptedSecretFiles...)
 	if err != nil {
 		return nil, err
 	}

@@ -131,7 +131,10 @@ func Start(config Config) (*Gossip, error) {
 	options.IndirectChecks, options.TCPTimeout = indirectCheckCount, 3*time.Second
 	options.EnableCompression = false
 	if config.Credentials != nil {
-		options.SecretKey = config.Credentials.GossipKey
+		gossipKeys := config.Credentials.GossipKeys
+		if options.Keyring, err = memberlist.NewKeyring(gossipKeys, gossipKeys[0]); err != nil {
+			return nil, errors.Join(err, g.transport.Shutdown())
+		}
 	}
 	if g.list, err = memberlist.Create(options); err != nil {
 		return nil, errors.Join(err, g.transport.Shutdown())

@@ -96,7 +96,7 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer controlClient.Close()
-	credentials, err := rpc.LoadCredentials(config.Control.SecretFile)
+	credentials, err := rpc.LoadCredentials(config.Control.SecretFile, config.Control.AcceptedSecretFiles...)
 	if err != nil {
 		return err
 	}

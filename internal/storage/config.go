@@ -40,6 +40,8 @@ type Config struct {
 	FailureDomain string
 	// SecretFile is the path of the cluster secret. Without it, only loopback addresses are allowed.
 	SecretFile string
+	// AcceptedSecretFiles hold other secrets that peers may have during a rotation.
+	AcceptedSecretFiles []string
 	// CacheSize is the bytes of memory outside the Go heap. Zero selects defaults.
 	CacheSize int64
 	// ReadLease is replica.Config.ReadLease.

@@ -43,7 +43,7 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	credentials, err := rpc.LoadCredentials(config.SecretFile)
+	credentials, err := rpc.LoadCredentials(config.SecretFile, config.AcceptedSecretFiles...)
 	if err != nil {
 		return err
 	}
