@@ -1,12 +1,15 @@
 package readcache_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/readcache"
 	"github.com/baltra/baltradb/internal/sql"
@@ -77,6 +80,25 @@ func TestReadsFollowAnotherLeader(t *testing.T) {
 	require.Equal(t, "600", s.reader.Run(sumQuery))
 	s.cluster.MergeAll()
 	s.requireSumUntilCached("600")
+}
+
+// unresolvingSender is that of a query node that fails after each decision of a two-phase commit.
+type unresolvingSender struct{ kv.Sender }
+
+func (s unresolvingSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	if message.Type(request[0]) == message.TypeResolve {
+		return (&message.Response{Status: message.StatusUnsupported}).Append(nil), nil
+	}
+	return s.Sender.Send(ctx, clusterKey, request)
+}
+
+func TestReadsSeeAnUnresolvedCommit(t *testing.T) {
+	s := startShop(t, readcache.ModeAlways)
+	s.requireSumUntilCached("200")
+	client := s.cluster.NewClient(kvclient.Config{Sender: unresolvingSender{s.cluster}, MaxOnePhaseSize: 8 << 10})
+	writerNode := sqltest.StartNodeWithOptions(t, s.cluster, sql.Options{Cluster: client}, pgwire.Options{})
+	sqltest.Connect(t, writerNode.GetURL("shop")).Run("UPDATE item SET amount = 2")
+	require.Equal(t, "400", s.reader.Run(sumQuery))
 }
 
 func TestReadOnlyBlockKeepsItsSnapshot(t *testing.T) {

@@ -26,6 +26,7 @@ func TestMain(m *testing.M) { harness.Main(m) }
 func startCluster(t *testing.T, storageFlags ...string) *harness.Cluster {
 	return harness.StartCluster(t, harness.Options{
 		StorageNodeCount: 4,
+		QueryFlags:       []string{"--read-cache=always"},
 		StorageFlags:     append(storageFlags, "--max-range-bytes=512KiB", "--merge-delay=1s", "--placement-interval=200ms", "--dead-node-timeout=3s"),
 	})
 }
