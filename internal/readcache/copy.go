@@ -19,6 +19,8 @@ const (
 	minBypassDuration, maxBypassDuration = 10 * time.Millisecond, time.Second
 	// maxExtraCredit is the cost of a burst of writes, in reads, that a copy survives beyond that of its load.
 	maxExtraCredit = 256
+	// One in homeReadPeriod transactions reads at home, whose reply updates the hints on the budget, the size and the confirming voter.
+	homeReadPeriod = 256
 )
 
 // state is a database's content at every version from firstVersion through lastVersion.
@@ -41,6 +43,7 @@ type databaseCopy struct {
 	isDropped, isCatchingUp bool
 	// credit is the reads less the cost of the writes. readCount counts all reads, of which sweptReadCount preceded sweptAt.
 	credit, readCount, sweptReadCount int64
+	txnCount                          int64
 	bypassUntil, bypassDuration       time.Duration
 	// states has the newest first. All are zero during the load, and after the drop.
 	states  [maxStateCount]state
@@ -70,8 +73,9 @@ func (c *databaseCopy) covers(target kvclient.CacheTarget) bool {
 	if c.bypassDuration != 0 && c.database.cache.config.Runtime.Now() < c.bypassUntil {
 		return false
 	} else if target.Snapshot == 0 {
+		c.txnCount++
 		// The check brings a later schema.
-		return c.states[0].tree != nil && !c.isCatchingUp && c.states[0].schemaVersion <= target.SchemaVersion
+		return c.states[0].tree != nil && !c.isCatchingUp && c.states[0].schemaVersion <= target.SchemaVersion && c.txnCount%homeReadPeriod != 0
 	}
 	return c.findStateLocked(target) != nil
 }
