@@ -29,6 +29,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Multi-version storage: latest value in place, history by epoch](multi-version-storage.md)
 - [Row format: every column in the value, tagged by column ID](row-format.md)
 - [A cache of scanned spans at the leader](scan-cache.md)
+- [A read cache on query nodes](read-cache.md)
 - [Filters and projections in storage, as a hint](scan-pushdown.md)
 - [Following joins inside storage](storage-joins.md)
 - [Reclaiming space in bounded pieces](bounded-compaction.md)
