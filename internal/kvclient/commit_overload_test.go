@@ -44,13 +44,19 @@ func TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites(t *testing.T) {
 	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender, Runtime: runtime}).OpenDatabase(ctx, "test", 0)
 	require.NoError(t, err)
 	outcomes := make(chan error)
-	beginStatement := func() kv.Txn { return beginTxn(database, false) }
+	// A read keeps a transaction out of group commits.
+	addRead := func(txn kv.Txn) kv.Txn {
+		_, err := readNumber(txn, 0, kv.LockNone)
+		require.NoError(t, err)
+		return txn
+	}
+	beginStatement := func() kv.Txn { return addRead(beginTxn(database, false)) }
 	beginBlock := func() kv.Txn { return beginTxn(database, true) }
 	// A block in one query is not interactive, so only the meter shows its COMMIT.
 	beginOneQueryBlock := func() kv.Txn {
 		meter := admission.NewUnlimitedMeter()
 		meter.StartCommit(math.MaxInt64)
-		return database.Begin(kv.TxnOptions{Meter: meter})
+		return addRead(database.Begin(kv.TxnOptions{Meter: meter}))
 	}
 	startWrite := func(txn kv.Txn) {
 		require.NoError(t, txn.Put(makeKey(splitKey+int(lastKey.Add(1))), encodeNumber(1)))
@@ -86,6 +92,11 @@ func TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites(t *testing.T) {
 	defer releaseWrites(commitLimit + 2)
 	holdWrites(1, beginBlock)
 	holdWrites(1, beginOneQueryBlock)
+	early := beginTxn(database, false)
+	early.DescribeStatement(kv.Statement{Writes: true})
+	require.ErrorContains(t, early.Put(makeKey(0), encodeNumber(1)), "SQLSTATE 53000")
+	_, err = readNumber(early, 0, kv.LockNone)
+	require.ErrorContains(t, err, "SQLSTATE 53000")
 	startWrite(beginStatement())
 	select {
 	case err := <-outcomes:

@@ -55,6 +55,9 @@ func (c *readCall) makeBody(reads []kv.Read) message.Read {
 // fetch executes reads in storage, without the buffered writes, and adds them to the read set. A pair that is to be
 // followed but has no RowKey is not followed yet.
 func (t *txn) fetch(ctx context.Context, reads []kv.Read, options kv.ReadOptions) (results []kv.Result, err error) {
+	if err := t.checkCommitLoad(); err != nil {
+		return nil, err
+	}
 	call := &readCall{txn: t, ReadOptions: options, deriver: message.ReadLocks{Mode: options.Lock, KeyPredicate: options.KeyPredicate}}
 	if options.Lock.LocksRows() {
 		t.locks.writeAttempt = max(t.locks.writeAttempt, writeTried)

@@ -48,19 +48,22 @@ type twoPhaseCommit struct {
 	homeCost, otherCost admission.Cost
 }
 
-// commitTwoPhase refuses an overloaded database's new statements, but no block, batch or work of an operator.
 func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (version kv.Version, err error) {
 	if t.writes.totalSize > smallBufferSize {
 		return t.runTwoPhaseCommit(ctx, decision)
 	}
 	load, runtime := &t.database.commitLoad, t.database.client.runtime
-	isRefusable := !t.locks.isInteractive() && !t.meter.IsCommitting() && !decision.IsSchemaChange && len(decision.ForwardedCommits) == 0 &&
-		!t.locks.options.IsAdmitted && !t.locks.options.IgnoresStorageBudget && t.database.operatorFlag == 0
 	startTime := runtime.Now()
-	if !load.startCommit(startTime, isRefusable) {
+	runningCount, isStarted := load.startCommit(startTime, t.isRefusable())
+	if !isStarted {
 		return 0, newCommitOverloadError()
 	}
 	defer func() { load.finishCommit(runtime.Now()-startTime, version != 0) }()
+	if runningCount > minGroupedCommitCount {
+		if version, err = t.tryCommitInGroup(ctx, &decision); version != 0 || err != nil {
+			return version, err
+		}
+	}
 	return t.runTwoPhaseCommit(ctx, decision)
 }
 
@@ -82,15 +85,9 @@ func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) 
 	}
 	var retry backoff
 	for range maxTwoPhaseAttemptCount {
-		err := commit.attempt(ctx)
-		if sqlstate.HasCode(err, sqlstate.StatementCompletionUnknown) || sqlstate.HasCode(err, sqlstate.CannotConnectNow) {
-			// Whoever meets the intents, or else home, finishes the commit.
-			return 0, err
-		}
-		commit.finish(ctx, err == nil)
+		err := commit.runAttempt(ctx)
 		switch {
 		case err == nil:
-			t.endLease(true)
 			return commit.task.Version, nil
 		case hasStatus(err, message.StatusBlocked):
 			// Waiting only after the own intents are gone rules out deadlocks between commits.
@@ -109,6 +106,22 @@ func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) 
 		}
 	}
 	return 0, message.StatusConflict
+}
+
+// isLeftUnfinished reports whether, after an attempt with err, whoever meets the intents, or else home, finishes the commit.
+func isLeftUnfinished(err error) bool {
+	return sqlstate.HasCode(err, sqlstate.StatementCompletionUnknown) || sqlstate.HasCode(err, sqlstate.CannotConnectNow)
+}
+
+func (c *twoPhaseCommit) runAttempt(ctx context.Context) error {
+	err := c.attempt(ctx)
+	if !isLeftUnfinished(err) {
+		c.finish(ctx, err == nil)
+	}
+	if err == nil {
+		c.endLease(true)
+	}
+	return err
 }
 
 func (c *twoPhaseCommit) listWrittenSpans() error {

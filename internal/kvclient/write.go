@@ -30,7 +30,9 @@ func (t *txn) Create(key, value []byte) error {
 }
 
 func (t *txn) addWrite(key []byte, added version, isAbsent bool) error {
-	if err := t.rows.trackWrite(key, &added, isAbsent); err != nil {
+	if err := t.checkCommitLoad(); err != nil {
+		return err
+	} else if err := t.rows.trackWrite(key, &added, isAbsent); err != nil {
 		return err
 	}
 	return t.growth.bufferWrite(key, added)
