@@ -6,7 +6,7 @@ import (
 )
 
 // PrefetchHints asks for the reads that the caller is likely to make next, in the same round trip. It is a hint: any of them
-// may be omitted, and all are unless the database is one range and the transaction has no buffered write.
+// may be omitted, as are those in another range than their source, and all if the transaction has a buffered write.
 type PrefetchHints struct {
 	Requested []PrefetchHint
 	// Results receives the reads that were made. They count as read.

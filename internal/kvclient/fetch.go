@@ -192,6 +192,9 @@ func (c *readCall) readAcrossRanges(ctx context.Context, home target, reads []kv
 	}
 	results, heldSize := make([]kv.Result, len(reads)), c.heldSize
 	for _, group := range groups {
+		if group.hasUnjoinedRead {
+			c.PrefetchHints = nil
+		}
 		for doneCount := 0; doneCount < len(group.reads); {
 			answered, err := c.readRange(ctx, group.target, group.reads[doneCount:])
 			if err == nil && len(answered) < len(reads) {
@@ -228,7 +231,7 @@ func (c *readCall) readRange(ctx context.Context, destination target, reads []kv
 	if t.locks.options.IsUrgent {
 		request.Flags |= message.FlagUrgent
 	}
-	if c.PrefetchHints != nil && isOneRange && !t.LocksReads() {
+	if c.PrefetchHints != nil && !t.LocksReads() {
 		body.PrefetchHints = c.PrefetchHints.Requested
 	}
 	var response message.Response

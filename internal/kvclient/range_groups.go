@@ -23,11 +23,12 @@ func (g *checkGroup) listSpans() (spans []keys.Span) {
 	return spans
 }
 
-// readGroup is the reads that start in one range, clipped to it and without IndexJoin.
+// readGroup is the reads that start in one range, clipped to it. They keep IndexJoin only if it holds their rows.
 type readGroup struct {
 	target
-	reads   []kv.Read
-	indexes []int
+	reads           []kv.Read
+	indexes         []int
+	hasUnjoinedRead bool
 }
 
 // groupSpans is groupChecks for plain spans.
@@ -84,10 +85,12 @@ func (d *database) groupReads(ctx context.Context, home target, reads []kv.Read)
 			}
 			group = &groups[index]
 		}
-		if read.IndexJoin && read.Selection.UsesRows() {
-			read.Selection = nil
+		if read.IndexJoin && (!read.Selection.UsesRows() || !group.bounds.ContainsSpan(read.Selection.RowSpan)) {
+			if read.Selection.UsesRows() {
+				read.Selection = nil
+			}
+			read.IndexJoin, group.hasUnjoinedRead = false, true
 		}
-		read.IndexJoin = false
 		if read.End != nil {
 			clipped := keys.Span{Start: read.Start, End: read.End}.Intersect(group.bounds)
 			read.Start, read.End = clipped.Start, clipped.End

@@ -316,7 +316,7 @@ func (a *attempt) checkBounds() error {
 	isWithin := true
 	for _, read := range a.footprint.reads {
 		isWithin = isWithin && keys.Span{Start: read.Start, End: read.End}.IsWithin(a.bounds) &&
-			(!read.IndexJoin || a.bounds.ContainsSpan(keys.RelativeSpan))
+			(!read.IndexJoin || a.request.IsPlainRead() || a.bounds.ContainsSpan(keys.RelativeSpan))
 	}
 	for _, check := range a.footprint.checks {
 		isWithin = isWithin && check.Span.IsWithin(a.bounds)

@@ -78,6 +78,9 @@ func (a *attempt) getPageScope() mvcc.PageScope {
 
 func (a *attempt) makeReadOptions(body *message.Read, snapshot kv.Version) (options mvcc.ReadOptions, err error) {
 	options = mvcc.ReadOptions{Snapshot: snapshot, IsLong: a.isLarge, Pages: a.getPageScope()}
+	if !a.bounds.ContainsSpan(keys.RelativeSpan) {
+		options.Bounds = &a.bounds
+	}
 	if body.SkipsPages {
 		options.Pages.Set = nil
 	}
@@ -94,7 +97,7 @@ func (a *attempt) executePlainReads(body *message.Read) error {
 	}
 	// Each of many short scans could decode a whole chunk.
 	options.MergesChunks = len(body.Reads) < manyKeyCount
-	if err := a.executeReads(body, options); err != nil || len(body.PrefetchHints) == 0 || !a.bounds.ContainsSpan(keys.RelativeSpan) {
+	if err := a.executeReads(body, options); err != nil || len(body.PrefetchHints) == 0 {
 		return err
 	}
 	// Prefetches have as much time again.

@@ -2,12 +2,14 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 const (
@@ -60,9 +62,14 @@ func (p *prefetcher) prefetchForRows(source kv.Result) {
 			continue
 		}
 		key = p.retain(key)
-		var result kv.Result
-		if result, p.err = p.Read(p.hint.MakeRead(key), p.options); p.err == nil {
+		read := p.hint.MakeRead(key)
+		if p.options.Bounds != nil && !(keys.Span{Start: read.Start, End: read.End}).IsWithin(*p.options.Bounds) {
+			continue
+		}
+		if result, err := p.Read(read, p.options); err == nil {
 			p.results = append(p.results, kv.PrefetchedResult{HintIndex: p.hintIndex, Start: key, Result: result})
+		} else if !errors.Is(err, message.StatusWrongRange) {
+			p.err = err
 		}
 	}
 }

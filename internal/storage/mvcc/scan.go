@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 const (
@@ -34,6 +35,8 @@ type ReadOptions struct {
 	IsLong bool
 	// MergesChunks lets a scan read the intents of a decided commit. Reader.NewestVersion does not cover those.
 	MergesChunks bool
+	// Bounds, unless nil, holds the local keys. A join that leaves it fails with message.StatusWrongRange.
+	Bounds *keys.Span
 }
 
 // Read executes a point read or a scan.
@@ -321,6 +324,9 @@ func (s *scanner) addPair(pair kv.Pair) {
 }
 
 func (s *scanner) joinEntry(rowKey []byte) ([]byte, error) {
+	if s.options.Bounds != nil && !s.options.Bounds.Contains(rowKey) {
+		return nil, message.StatusWrongRange
+	}
 	if s.options.Selector != nil {
 		s.joinedKeys = codec.AppendBytes(s.joinedKeys, rowKey)
 	}
