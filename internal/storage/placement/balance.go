@@ -40,7 +40,7 @@ type offer struct {
 
 func (p *planner) makeOffer(led *ledRange, planned *action) offer {
 	relievedID := p.localID
-	if planned.reason == reasonReplicaCount {
+	if planned.reason == reasonReplicaCount || planned.reason == reasonSize {
 		relievedID = planned.source
 	}
 	return offer{
@@ -63,6 +63,10 @@ func (c Config) isWorthwhile(proposed offer, target nodeLoad) bool {
 		return float64(target.ReplicaCount+1) < float64(proposed.Source.ReplicaCount)*(1-replicaCountMargin)
 	case reasonGroupReplicaCount:
 		return float64(target.GroupReplicaCount+groupMoveMargin) <= float64(proposed.Source.GroupReplicaCount)*(1-replicaCountMargin)
+	case reasonSize:
+		return improvesSizeBalance(proposed.Source.SizeBytes, target.SizeBytes, proposed.SizeBytes)
+	case reasonGroupSize:
+		return improvesSizeBalance(proposed.Source.GroupSizeBytes, target.GroupSizeBytes, proposed.SizeBytes)
 	case reasonLoad:
 		sourceScore := c.computeScore(proposed.Source)
 		target.LeaderCount++
@@ -97,7 +101,7 @@ func (p *planner) listAvailableFollowers(led *ledRange) []kv.NodeID {
 }
 
 func (p *planner) isWorthMoving(led *ledRange, why reason, source, target kv.NodeID) bool {
-	return p.config.isWorthwhile(offer{Reason: why, RUPerSecond: led.ruPerSecond, Source: p.getLoad(source)}, p.getLoad(target))
+	return p.config.isWorthwhile(offer{Reason: why, RUPerSecond: led.ruPerSecond, SizeBytes: led.size.Bytes, Source: p.getLoad(source)}, p.getLoad(target))
 }
 
 func (p *planner) canBalance(led *ledRange) bool {
@@ -150,6 +154,12 @@ func (p *planner) planReplicaMove(led *ledRange) *action {
 	if p.isHot(led) {
 		why, compare = reasonLoad, p.compareScores
 	}
+	return p.chooseReplicaMove(led, sources, why, compare)
+}
+
+// chooseReplicaMove returns the worthwhile move to the least target by compare, from the greatest of sources, or nil.
+func (p *planner) chooseReplicaMove(led *ledRange, sources []kv.NodeID, why reason, compare func(a, b kv.NodeID) int) *action {
+	voters := listVoters(led.descriptor)
 	var best *action
 	for _, target := range p.getGroup(led) {
 		for _, source := range sources {
@@ -184,6 +194,10 @@ func (p *planner) planGroupMove(led *ledRange) *action {
 			return nil
 		}
 	}
+	return p.chooseGroupMove(led, why)
+}
+
+func (p *planner) chooseGroupMove(led *ledRange, why reason) *action {
 	for _, target := range p.candidates {
 		if p.isWorthMoving(led, why, p.localID, target) && p.canReceive(led, target) {
 			return &action{kind: actionChangeReplicas, source: p.localID, target: target, reason: why}

@@ -69,6 +69,7 @@ type Controller struct {
 	view         *membership.View
 	ranges       map[kv.RangeID]*ledRange
 	replicaCount int
+	sizeBytes    int64
 	// reservations holds the accepted offers that have not arrived.
 	reservations map[reservationKey]reservation
 	// departures holds, by range, the time until which a local replica that has been replaced is expected to be removed.
@@ -227,23 +228,26 @@ func (c *Controller) updateRangesLocked() {
 	maps.DeleteFunc(c.reservations, func(_ reservationKey, reserved reservation) bool { return now > reserved.expiresAt })
 	maps.DeleteFunc(c.isolatedAt, func(_ string, at time.Duration) bool { return now-at > isolationMovePeriod*c.config.Interval })
 	maps.DeleteFunc(c.departures, func(_ kv.RangeID, expiresAt time.Duration) bool { return now > expiresAt })
-	c.replicaCount = c.countReplicasLocked(statuses)
+	c.replicaCount, c.sizeBytes = c.measureReplicasLocked(statuses)
 }
 
-// countReplicasLocked returns the number of replicas that this node will hold when the moves in progress are complete.
-func (c *Controller) countReplicasLocked(statuses []replica.RangeStatus) int {
-	rangeIDs := make(map[kv.RangeID]bool, len(statuses))
+// measureReplicasLocked returns the number and size of the replicas that this node will hold when the moves in progress are complete.
+func (c *Controller) measureReplicasLocked(statuses []replica.RangeStatus) (count int, totalBytes int64) {
+	sizes := make(map[kv.RangeID]int64, len(statuses))
 	for _, status := range statuses {
 		if _, isDeparting := c.departures[status.Descriptor.RangeID]; !isDeparting {
-			rangeIDs[status.Descriptor.RangeID] = true
+			sizes[status.Descriptor.RangeID] = status.SizeBytes
 		}
 	}
-	for key := range c.reservations {
+	for key, reserved := range c.reservations {
 		if !key.isLeadership {
-			rangeIDs[key.rangeID] = true
+			sizes[key.rangeID] = reserved.SizeBytes
 		}
 	}
-	return len(rangeIDs)
+	for _, sizeBytes := range sizes {
+		totalBytes += max(0, sizeBytes)
+	}
+	return len(sizes), totalBytes
 }
 
 // startTrackingLocked continues the load statistics of a leadership that arrived by an offer.

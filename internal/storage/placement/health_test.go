@@ -86,7 +86,7 @@ func TestDegradedNodeIsQuarantinedAfterItsFaultEnds(t *testing.T) {
 }
 
 func TestHeartbeatPayloadRoundTrip(t *testing.T) {
-	expected := heartbeatPayload{nodeLoad{1, 2, 3, 4}, healthReport{IsSlow: true, BrokenLinks: []kv.NodeID{7, 300}}}
+	expected := heartbeatPayload{nodeLoad{1, 2, 3, 4, 5 << 30, 6 << 30}, healthReport{IsSlow: true, BrokenLinks: []kv.NodeID{7, 300}}}
 	decoded, err := decodeHeartbeatPayload(expected.encode())
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)

@@ -19,7 +19,9 @@ type heartbeatPayload struct {
 
 func (h heartbeatPayload) encode() []byte {
 	var encoded []byte
-	for _, field := range [...]int{h.load.ReplicaCount, h.load.LeaderCount, int(h.load.RUPerSecond), h.load.GroupReplicaCount} {
+	for _, field := range [...]int{
+		h.load.ReplicaCount, h.load.LeaderCount, int(h.load.RUPerSecond), h.load.GroupReplicaCount, int(h.load.SizeBytes), int(h.load.GroupSizeBytes),
+	} {
 		encoded = codec.AppendUint(encoded, field)
 	}
 	encoded = codec.AppendBool(codec.AppendBool(encoded, h.health.IsSlow), h.health.IsCutOffFromBackup)
@@ -34,6 +36,7 @@ func decodeHeartbeatPayload(encoded []byte) (heartbeatPayload, error) {
 	payload := heartbeatPayload{load: nodeLoad{
 		ReplicaCount: int(decoder.ReadUint()), LeaderCount: int(decoder.ReadUint()),
 		RUPerSecond: float64(decoder.ReadUint()), GroupReplicaCount: int(decoder.ReadUint()),
+		SizeBytes: int64(decoder.ReadUint()), GroupSizeBytes: int64(decoder.ReadUint()),
 	}}
 	payload.health.IsSlow, payload.health.IsCutOffFromBackup = decoder.ReadBool(), decoder.ReadBool()
 	for decoder.HasMore() && decoder.Err() == nil {
@@ -79,7 +82,7 @@ func (c *Controller) updatePeersLocked() {
 }
 
 func (c *Controller) updateLocalLoadLocked() {
-	load := nodeLoad{ReplicaCount: c.replicaCount, LeaderCount: len(c.ranges), GroupReplicaCount: c.replicaCount}
+	load := nodeLoad{ReplicaCount: c.replicaCount, LeaderCount: len(c.ranges), GroupReplicaCount: c.replicaCount, SizeBytes: c.sizeBytes}
 	for _, led := range c.ranges {
 		load.RUPerSecond += led.ruPerSecond
 	}
@@ -89,7 +92,10 @@ func (c *Controller) updateLocalLoadLocked() {
 			load.RUPerSecond += reserved.RUPerSecond
 		}
 	}
-	for _, nodeID := range c.planner.getLocalGroup() {
+	c.planner.loads[c.node.ID] = load
+	group := c.planner.getLocalGroup()
+	for _, nodeID := range group {
+		load.GroupSizeBytes += c.planner.getLoad(nodeID).SizeBytes / int64(len(group))
 		load.GroupReplicaCount = max(load.GroupReplicaCount, c.planner.loads[nodeID].ReplicaCount)
 	}
 	c.planner.loads[c.node.ID] = load

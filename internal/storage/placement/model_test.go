@@ -126,7 +126,7 @@ func (m *model) measure(led *modelRange) {
 			hottest, total = append(hottest, databaseLoad{prefix: prefix, ruPerSecond: load}), total+load
 		}
 	}
-	led.size = rangeSize{DatabaseCount: int64(len(prefixes))}
+	led.size.DatabaseCount = int64(len(prefixes))
 	led.recordLoad(m.config, m.now, total, hottest)
 }
 
@@ -139,12 +139,14 @@ func (m *model) computeLoads() map[kv.NodeID]nodeLoad {
 		addLoad(loads, led, 1)
 	}
 	for _, group := range m.layout.Groups {
-		highestCount := 0
+		highestCount, meanBytes := 0, int64(0)
 		for _, nodeID := range group {
+			meanBytes += loads[nodeID].SizeBytes / int64(len(group))
 			highestCount = max(highestCount, loads[nodeID].ReplicaCount)
 		}
 		for _, nodeID := range group {
 			load := loads[nodeID]
+			load.GroupSizeBytes = meanBytes
 			load.GroupReplicaCount, m.peakReplicaCount = highestCount, max(m.peakReplicaCount, highestCount)
 			loads[nodeID] = load
 		}
@@ -156,7 +158,7 @@ func (m *model) computeLoads() map[kv.NodeID]nodeLoad {
 func addLoad(loads map[kv.NodeID]nodeLoad, led *modelRange, sign int) {
 	for _, replica := range led.descriptor.Replicas {
 		load := loads[replica.NodeID]
-		load.ReplicaCount += sign
+		load.ReplicaCount, load.SizeBytes = load.ReplicaCount+sign, load.SizeBytes+int64(sign)*led.size.Bytes
 		if replica.NodeID == led.leaderID {
 			load.LeaderCount, load.RUPerSecond = load.LeaderCount+sign, load.RUPerSecond+float64(sign)*led.ruPerSecond
 		}

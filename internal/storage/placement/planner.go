@@ -32,6 +32,8 @@ const (
 	reasonGroupReplicaCount reason = "group_replica_count" // To another group.
 	reasonPrimary           reason = "primary"             // To the leader of the range's cell.
 	reasonOperator          reason = "operator"
+	reasonSize              reason = "size"       // Within a group.
+	reasonGroupSize         reason = "group_size" // To another group.
 	reasonLoad              reason = "load"
 	reasonIsolation         reason = "isolation"
 )
@@ -136,7 +138,7 @@ func (p *planner) planActions(ranges []*ledRange) []*action {
 func (p *planner) planRange(led *ledRange) *action {
 	for _, plan := range []func(*ledRange) *action{
 		p.planIsolation, p.planRepair, p.planSizeSplit, p.planAlignment, p.planRelocation, p.planSlotSplit,
-		p.planLeaderMove, p.planMerge, p.planReplicaMove, p.planGroupMove,
+		p.planLeaderMove, p.planMerge, p.planReplicaMove, p.planGroupMove, p.planSizeMove,
 	} {
 		if planned := plan(led); planned != nil {
 			return planned

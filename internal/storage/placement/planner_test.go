@@ -221,7 +221,9 @@ func TestReplicaCountIncludesMovesInProgress(t *testing.T) {
 		statuses = append(statuses, replica.RangeStatus{Descriptor: &kv.RangeDescriptor{RangeID: rangeID}})
 	}
 	controller := &Controller{departures: map[kv.RangeID]time.Duration{1: time.Second, 8: time.Second}}
-	require.Equal(t, 3, controller.countReplicasLocked(statuses), "range 1 is departing, and range 8 has departed")
+	replicaCount, _ := controller.measureReplicasLocked(statuses)
+	require.Equal(t, 3, replicaCount, "range 1 is departing, and range 8 has departed")
 	controller.reservations = map[reservationKey]reservation{{rangeID: 2}: {}, {rangeID: 5}: {}, {rangeID: 6, isLeadership: true}: {}}
-	require.Equal(t, 4, controller.countReplicasLocked(statuses), "the learner of range 2 counts once")
+	replicaCount, _ = controller.measureReplicasLocked(statuses)
+	require.Equal(t, 4, replicaCount, "the learner of range 2 counts once")
 }

@@ -175,11 +175,16 @@ func (p *planner) chooseRepairTarget(led *ledRange, isAcceptable func(kv.NodeID)
 	return p.chooseTarget(led, nodeIDs, isAcceptable)
 }
 
-// chooseTarget returns the acceptable one of nodeIDs with the fewest replicas, a random one among equals, or zero.
+// chooseTarget returns the acceptable one of nodeIDs with the fewest replicas, or bytes for a large range. It is a random one
+// among equals, and may be zero.
 func (p *planner) chooseTarget(led *ledRange, nodeIDs []kv.NodeID, isAcceptable func(kv.NodeID) bool) (target kv.NodeID) {
+	compare := p.compareReplicaCounts
+	if p.isLarge(led) {
+		compare = p.compareSizes
+	}
 	for _, index := range p.random.Perm(len(nodeIDs)) {
 		nodeID := nodeIDs[index]
-		if (target == 0 || p.compareReplicaCounts(nodeID, target) < 0) && p.canReceive(led, nodeID) && isAcceptable(nodeID) {
+		if (target == 0 || compare(nodeID, target) < 0) && p.canReceive(led, nodeID) && isAcceptable(nodeID) {
 			target = nodeID
 		}
 	}

@@ -20,6 +20,8 @@ type nodeLoad struct {
 	RUPerSecond float64
 	// GroupReplicaCount is the highest ReplicaCount in the node's group.
 	GroupReplicaCount int
+	// SizeBytes is the size of the node's replicas, and GroupSizeBytes its mean in the node's group.
+	SizeBytes, GroupSizeBytes int64
 }
 
 // rangeSize is what the split thresholds apply to.
