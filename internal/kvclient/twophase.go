@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -59,7 +60,7 @@ func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (ve
 		return 0, newCommitOverloadError()
 	}
 	defer func() { load.finishCommit(runtime.Now()-startTime, version != 0) }()
-	if runningCount > minGroupedCommitCount {
+	if runningCount > invariants.VaryValue("minGroupedCommitCount", minGroupedCommitCount, 0) {
 		if version, err = t.tryCommitInGroup(ctx, &decision); version != 0 || err != nil {
 			return version, err
 		}

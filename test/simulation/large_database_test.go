@@ -41,9 +41,11 @@ func TestLargeDatabase(t *testing.T) {
 		}
 		w.waitForRanges("the splits", func(count int) bool { return count > 3 })
 		c.restartWithRangeLimits(256<<10, 1<<30)
-		stopClients := startLoops(2, func(int) time.Duration {
+		// Simultaneous inserts form group commits.
+		stopClients := startLoops(16, func(int) time.Duration {
+			const period = 4 * time.Second
 			w.insertBatch()
-			return time.Second
+			return time.Until(time.Now().Truncate(period).Add(period))
 		})
 		c.injectFaults(15*time.Second, leaderFaults...)
 		w.waitForRanges("the merges", func(count int) bool { return count == 1 })
