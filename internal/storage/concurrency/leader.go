@@ -19,7 +19,6 @@ import (
 type leader struct {
 	server     *Server
 	leadership replica.Leadership
-	proposer   replica.Leadership
 	rangeID    kv.RangeID
 	span       keys.Span
 	// nonce identifies the leadership to the caches.
@@ -56,10 +55,6 @@ func newLeader(server *Server, leadership replica.Leadership, watermarks mvcc.Wa
 		nonce: server.config.Random() | 1, watermarks: watermarks, startedAt: server.config.Clock.Now(),
 		startVersion: watermarks.GetMaxVersion(), issuedVersion: watermarks.GetMaxVersion(),
 	}
-	started.proposer = leadership
-	if homeLogRangeCount > 0 && keys.DatabasesSpan.Contains(keys.GetEnclosingDatabase(descriptor.Span)) {
-		started.proposer = &homeLog{Leadership: leadership, server: server}
-	}
 	started.appliedVersion.Store(uint64(started.issuedVersion))
 	started.gapVersion.Store(uint64(started.startVersion))
 	return started
@@ -85,7 +80,7 @@ func (l *leader) proposeLocked(command *replica.Command, version kv.Version, don
 	}
 	l.issuedVersion = max(l.issuedVersion, l.watermarks.GetMaxVersion())
 	command.State = l.watermarks.Encode()
-	l.proposer.Propose(command, done)
+	l.leadership.Propose(command, done)
 }
 
 // markApplied makes version visible to new snapshots. Proposal callbacks do not run concurrently.
