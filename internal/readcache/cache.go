@@ -99,15 +99,16 @@ func (c *Cache) startLoad(loaded *databaseCopy, size int64, readRate float64) bo
 	if c.loadCount >= maxLoadCount {
 		return false
 	}
-	sampleCount := 0
+	// The rest is for the growth of the copies.
+	maxSize, sampleCount := c.config.Size/8*7, 0
 	for other := range c.copies {
-		if sampleCount++; sampleCount > evictionSampleCount || c.Statistics.Size.Load()+size <= c.config.Size {
+		if sampleCount++; sampleCount > evictionSampleCount || c.Statistics.Size.Load()+size <= maxSize {
 			break
 		} else if other.dropIfColderThan(readRate/float64(2*size), loaded.sweptAt) {
 			delete(c.copies, other)
 		}
 	}
-	if c.Statistics.Size.Load()+size > c.config.Size {
+	if c.Statistics.Size.Load()+size > maxSize {
 		return false
 	}
 	c.Statistics.Size.Add(size)

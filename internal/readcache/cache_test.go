@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
@@ -143,6 +144,9 @@ func TestHomeStillRefusesReads(t *testing.T) {
 }
 
 func TestBudgetAdmitsAsManyReads(t *testing.T) {
+	if invariants.Enabled {
+		t.Skip("instrumented code exceeds the cost model, and is charged its CPU time")
+	}
 	for _, query := range []string{
 		"SELECT note FROM item WHERE id = 7",
 		"SELECT note FROM item WHERE parent_id = 7 ORDER BY id DESC LIMIT 5",

@@ -107,9 +107,7 @@ func (c *databaseCopy) applyUpdate(startOffset uint64, update *message.StreamUpd
 	case c.isDropped:
 	case update.Outcome == message.StreamCurrent:
 		c.bypassDuration = 0
-		if knownSize := c.position.Offset - startOffset; knownSize <= uint64(len(update.Events)) {
-			c.applyEventsLocked(update.Events[knownSize:], update)
-		}
+		c.applyEventsLocked(startOffset, update)
 	case update.Outcome == message.StreamUnavailable:
 		if now := runtime.Now(); now >= c.bypassUntil {
 			c.bypassDuration = min(max(2*c.bypassDuration, minBypassDuration), maxBypassDuration)
@@ -123,25 +121,38 @@ func (c *databaseCopy) applyUpdate(startOffset uint64, update *message.StreamUpd
 	}
 }
 
-// applyEventsLocked applies the last events of update.
-func (c *databaseCopy) applyEventsLocked(encoded []byte, update *message.StreamUpdate) {
-	newest := &c.states[0]
-	if len(encoded) == 0 && update.SchemaVersion <= newest.schemaVersion {
+// applyEventsLocked applies those of update's events that the copy lacks. It releases the mutex while it builds the next tree, so that
+// a long catch-up delays no freshness check.
+func (c *databaseCopy) applyEventsLocked(startOffset uint64, update *message.StreamUpdate) {
+	endOffset := startOffset + uint64(len(update.Events))
+	for !c.isDropped && c.position.Offset < endOffset {
+		offset, tree := c.position.Offset, c.states[0].tree
+		c.mutex.Unlock()
+		events, err := message.DecodeStreamEvents(update.Events[offset-startOffset:])
+		tree, replacedSize := tree.ApplyWrites(mergeWrites(events))
+		c.mutex.Lock()
+		if err != nil {
+			c.dropLocked()
+		} else if !c.isDropped && c.position.Offset == offset {
+			c.position.Offset = endOffset
+			c.credit -= int64((replacedSize+writtenBytesPerRead/2)/writtenBytesPerRead + len(events)/eventsPerRead)
+			c.addStateLocked(tree, replacedSize, update)
+		}
+	}
+	switch newest := &c.states[0]; {
+	case c.isDropped || c.position.Offset != endOffset:
+	case update.SchemaVersion > newest.schemaVersion:
+		c.addStateLocked(newest.tree, 0, update)
+	default:
 		newest.lastVersion = max(newest.lastVersion, update.Version)
-		return
 	}
-	events, err := message.DecodeStreamEvents(encoded)
-	if err != nil {
-		c.dropLocked()
-		return
-	}
-	next := state{firstVersion: update.Version, lastVersion: update.Version, schemaVersion: update.SchemaVersion}
-	next.tree, newest.unsharedSize = newest.tree.ApplyWrites(mergeWrites(events))
-	c.credit -= int64(newest.unsharedSize+writtenBytesPerRead/2) / writtenBytesPerRead
-	c.credit -= int64(len(events) / eventsPerRead)
+}
+
+func (c *databaseCopy) addStateLocked(tree *pagetree.Tree, replacedSize int, update *message.StreamUpdate) {
+	c.states[0].unsharedSize = replacedSize
 	copy(c.states[1:], c.states[:])
-	c.states[0], c.position.Offset = next, c.position.Offset+uint64(len(encoded))
-	size := next.tree.GetSize()
+	c.states[0] = state{tree: tree, firstVersion: update.Version, lastVersion: update.Version, schemaVersion: update.SchemaVersion}
+	size := tree.GetSize()
 	for index := range c.states {
 		size += c.states[index].unsharedSize
 	}
