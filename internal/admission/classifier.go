@@ -23,6 +23,7 @@ const (
 type Classifier struct {
 	level                          atomic.Uint32
 	unreportedCost, outlierDeficit atomic.Int64
+	unnamedCount                   atomic.Uint64
 
 	mutex sync.Mutex
 	// expensiveCounts holds, by shape, the expensive statements that have started since the level became LevelOnlyCheap.
@@ -77,6 +78,10 @@ func (c *Classifier) countAsCheap(cost Cost) bool {
 
 func (c *Classifier) recordExecution(text string, isExpensive bool) {
 	shape := hashShape(text)
+	if text == "" {
+		// Such work, as of a COMMIT, cannot be refused by its text, so each counts toward maxShapeCount.
+		shape = c.unnamedCount.Add(1)
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
@@ -110,6 +115,8 @@ func hashShape(text string) uint64 {
 type classifiedStatement struct {
 	classifier               *Classifier
 	startCost, expensiveCost Cost
+	// startStalledCost is the part of startCost that the watchdog has reported. Its Owner classifies such cost.
+	startStalledCost Cost
 	// text is set only if the statement has started at LevelOnlyCheap.
 	text string
 	// hasRun is set by StepStatement.
@@ -117,11 +124,10 @@ type classifiedStatement struct {
 	isExempt bool
 }
 
+func (s *classifiedStatement) getOwnStartCost() Cost { return s.startCost - s.startStalledCost }
+
 // SetClassifier precedes the first statement. Without one, all of a meter's work is cheap.
 func (m *Meter) SetClassifier(classifier *Classifier) { m.statement.classifier = classifier }
-
-// getOwnCost omits the cost that the watchdog has reported, which its Owner classifies.
-func (m *Meter) getOwnCost() Cost { return m.GetTotalCost() - Cost(m.watch.reportedCost.Load()) }
 
 // SwitchStatement classifies the work since the last call. The next work is for text, or for no statement if that is empty.
 func (m *Meter) SwitchStatement(text string) {
@@ -129,17 +135,22 @@ func (m *Meter) SwitchStatement(text string) {
 	if classifier == nil {
 		return
 	}
-	m.statement = classifiedStatement{classifier: classifier, startCost: m.getOwnCost()}
+	m.statement = classifiedStatement{classifier: classifier, startCost: m.GetTotalCost(), startStalledCost: Cost(m.watch.reportedCost.Load())}
 	cost := m.statement.startCost - ended.startCost
 	isExpensive := !classifier.countAsCheap(cost)
 	if isExpensive {
-		classifier.AddExpensiveCost(max(0, cost-ended.expensiveCost))
+		classifier.AddExpensiveCost(max(0, m.statement.getOwnStartCost()-ended.getOwnStartCost()-ended.expensiveCost))
 	}
 	// A cheap parse or a refusal says nothing about the execution.
-	if ended.text != "" && (isExpensive || cost <= MaxCheapCost && ended.hasRun) {
+	if ended.text != "" && (isExpensive || cost <= MaxCheapCost && ended.hasRun) || cost >= MinExpensiveCost {
 		classifier.recordExecution(ended.text, isExpensive)
 	}
-	if classifier.hasLevel(LevelOnlyCheap) {
+	m.NameStatement(text)
+}
+
+// NameStatement precedes the parsing or planning of text. It does nothing within another statement.
+func (m *Meter) NameStatement(text string) {
+	if !m.statement.hasRun && m.statement.classifier.hasLevel(LevelOnlyCheap) {
 		m.statement.text = text
 	}
 }
@@ -153,13 +164,13 @@ func (m *Meter) SwitchToExemptStatement() {
 // IsExempt reports whether the statement's requests are at StageCommit.
 func (m *Meter) IsExempt() bool {
 	const maxExemptCost = 5 * MinExpensiveCost
-	return m.statement.isExempt && m.totalCost-m.statement.startCost < maxExemptCost
+	return m.statement.isExempt && m.totalCost-m.statement.getOwnStartCost() < maxExemptCost
 }
 
 // ClassifyRunningCost precedes a report to home. It passes on the cost of a statement that is already expensive.
 func (m *Meter) ClassifyRunningCost() {
 	running := &m.statement
-	if cost := m.totalCost - running.startCost; running.classifier != nil && cost >= max(MinExpensiveCost, running.expensiveCost) {
+	if cost := m.totalCost - running.getOwnStartCost(); running.classifier != nil && cost >= max(MinExpensiveCost, running.expensiveCost) {
 		running.classifier.AddExpensiveCost(cost - running.expensiveCost)
 		running.expensiveCost = cost
 	}

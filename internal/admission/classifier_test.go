@@ -55,3 +55,17 @@ func TestClassifierLearnsExpensiveShapesWhileTheyAreRefused(t *testing.T) {
 	classifier.SetLevel(LevelElastic)
 	require.True(t, runClassified(&classifier, "scan 1 'a'", 1000))
 }
+
+func TestStalledAndNestedWorkBelongsToItsStatement(t *testing.T) {
+	var classifier Classifier
+	classifier.SetLevel(LevelOnlyCheap)
+	meter := NewUnlimitedMeter()
+	meter.SetClassifier(&classifier)
+	for meter.SwitchStatement("loop"); meter.totalCost < 10*RequestUnit && !meter.IsExpectedExpensive(); meter.SwitchStatement("loop") {
+		meter.statement.hasRun = true
+		meter.NameStatement("nested")
+		meter.Charge(RequestUnit)
+		meter.watch.reportedCost.Add(int64(MinExpensiveCost))
+	}
+	require.Equal(t, minExpensiveCount*RequestUnit, classifier.TakeExpensiveCost())
+}

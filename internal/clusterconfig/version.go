@@ -46,7 +46,7 @@ const AutoscalingKey Key[bool] = "autoscaling"
 
 // MakeInitialSettings returns the settings of a cluster that starts at version.
 func MakeInitialSettings(version Version) Settings {
-	return VersionsKey.MakeChange(nil, Versions{Required: version, Active: version})
+	return VersionsKey.MakeChange(nil, Versions{Required: version, Active: version}).Merge(AutoscalingKey.MakeChange(nil, version >= TaggedHeaderVersion))
 }
 
 // CheckSupport fails with ErrBinaryTooOld if maxVersion is below requiredVersion.

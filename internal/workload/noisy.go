@@ -32,17 +32,18 @@ type NoisyOptions struct {
 	SteadyRate        float64 `default:"50" json:"steady_rate" help:"App-mix operations per second of each steady database."`
 	SteadyConnections int     `default:"2" json:"steady_connections" help:"Pool size of each steady database."`
 
-	Modes            []string      `group:"Viral tenants" default:"reads,writes,hot-row" enum:"reads,pages,writes,hot-row,serial-inserts,uuid-inserts,hot-upsert,hot-check,hot-trigger,hot-mixed,insert-counter,insert-blind-counter" json:"modes" help:"One phase for each, with its own viral databases: ${enum}."`
-	Viral            int           `group:"Viral tenants" default:"1" json:"viral" help:"Number of viral databases in each phase."`
-	ViralRate        float64       `group:"Viral tenants" default:"20000" json:"viral_rate" help:"Peak queries per second of each."`
-	Ramp             time.Duration `group:"Viral tenants" default:"60s" json:"ramp_ns" help:"Time from zero to the peak rate; 0s is a step."`
-	Hold             time.Duration `group:"Viral tenants" default:"10s" json:"hold_ns" help:"Time at the peak rate."`
-	Overload         time.Duration `group:"Viral tenants" json:"overload_ns" help:"After --hold, offer --overload-rate for this long, and then the peak rate for --hold again."`
-	OverloadRate     float64       `group:"Viral tenants" default:"160000" json:"overload_rate" help:"Queries per second of each during --overload."`
-	ViralDatabase    string        `group:"Viral tenants" placeholder:"NAME" json:"viral_database,omitempty" help:"Use this viral database of an earlier run with --keep, in every phase. Several runs can read it at once."`
-	ViralBudget      int64         `group:"Viral tenants" json:"viral_budget" placeholder:"RU" help:"RU per second of each, and its burst. The report then gives its consumption. Default: enough for its highest rate."`
-	ViralUsers       int           `group:"Viral tenants" default:"200" json:"viral_users" help:"Users in each; each user has 10 posts."`
-	ViralConnections int           `group:"Viral tenants" default:"256" json:"viral_connections" help:"Pool size of each. It must exceed the rate times the latency, or the pool limits the rate."`
+	Modes              []string      `group:"Viral tenants" default:"reads,writes,hot-row" enum:"reads,pages,writes,hot-row,serial-inserts,uuid-inserts,hot-upsert,hot-check,hot-trigger,hot-mixed,insert-counter,insert-blind-counter" json:"modes" help:"One phase for each, with its own viral databases: ${enum}."`
+	Viral              int           `group:"Viral tenants" default:"1" json:"viral" help:"Number of viral databases in each phase."`
+	ViralRate          float64       `group:"Viral tenants" default:"20000" json:"viral_rate" help:"Peak queries per second of each."`
+	Ramp               time.Duration `group:"Viral tenants" default:"60s" json:"ramp_ns" help:"Time from zero to the peak rate; 0s is a step."`
+	Hold               time.Duration `group:"Viral tenants" default:"10s" json:"hold_ns" help:"Time at the peak rate."`
+	Overload           time.Duration `group:"Viral tenants" json:"overload_ns" help:"After --hold, offer --overload-rate for this long, and then the peak rate for --hold again."`
+	OverloadRate       float64       `group:"Viral tenants" default:"160000" json:"overload_rate" help:"Queries per second of each during --overload."`
+	ViralDatabase      string        `group:"Viral tenants" placeholder:"NAME" json:"viral_database,omitempty" help:"Use this viral database of an earlier run with --keep, in every phase. Several runs can read it at once."`
+	ViralBudget        int64         `group:"Viral tenants" xor:"budget" json:"viral_budget" placeholder:"RU" help:"RU per second of each, and its burst. The report then gives its consumption. Default: enough for its highest rate."`
+	DefaultViralBudget bool          `group:"Viral tenants" xor:"budget" json:"default_viral_budget,omitempty" help:"Leave each on the cluster's default budget, and report its consumption."`
+	ViralUsers         int           `group:"Viral tenants" default:"200" json:"viral_users" help:"Users in each; each user has 10 posts."`
+	ViralConnections   int           `group:"Viral tenants" default:"256" json:"viral_connections" help:"Pool size of each. It must exceed the rate times the latency, or the pool limits the rate."`
 
 	Runaways           int           `group:"Runaway tenants" default:"1" json:"runaways" help:"Number of runaway databases of each kind."`
 	RunawayKinds       []string      `group:"Runaway tenants" default:"queries" json:"runaway_kinds" help:"Each kind runs through every mode, with its own databases: queries (a scan, a cross join and a sort), scan, cross-join, recursive-cte, plpgsql-loop, huge-sort, huge-string, regex, write-flood, bulk-load, ddl-flood, connection-storm, prepared-statements, unread-results, abandoned-transaction, retry-loop, full-storage, or all."`
@@ -198,7 +199,7 @@ func (n *noisy) addViralTenants(boundaries []time.Duration) (tenants []*activeTe
 		tenant := n.newActiveTenant(name, index, n.options.ViralConnections)
 		mode := n.options.Modes[phaseIndex%len(n.options.Modes)]
 		n.addTenantQueue(arrivals, 1, tenant, app.ViralMixes[mode], slices.Repeat([]*report.Series{n.viralDetail}, len(app.ViralMixes[mode])))
-		if n.options.ViralBudget > 0 {
+		if n.options.ViralBudget > 0 || n.options.DefaultViralBudget {
 			n.addConsumptionWatch(name, fmt.Sprintf("viral %s (%s)", name, mode), arrivals.startTime, arrivals.overloadStartTime)
 		}
 		tenants = append(tenants, tenant)

@@ -54,6 +54,8 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 			definition.budget, definition.scripts, definition.scriptInterval = viralBudget, append(dataset.MakeScripts(n.options.ViralUsers), app.ViralSchema), loadInterval
 			if rate := n.options.ViralBudget; rate > 0 {
 				definition.budget = &adminapi.BudgetUpdate{RUPerSecond: &rate, BurstRU: &rate}
+			} else if n.options.DefaultViralBudget {
+				definition.budget = nil
 			}
 		case index >= idleEnd:
 			definition.scripts, definition.scriptInterval = n.runaway.Scripts, loadInterval

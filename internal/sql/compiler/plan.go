@@ -101,6 +101,7 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cach
 	cached, found := c.caches.plans.Get(hash)
 	if !found || cached.key != key {
 		if !isExemptQuery(key.text) {
+			c.environment.Meter.NameStatement(key.text)
 			if err := c.checkBudget(); err != nil {
 				return nil, err
 			}

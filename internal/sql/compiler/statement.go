@@ -185,7 +185,7 @@ func (c *Compiler) ParseHashed(text string, hash uint64) (*Query, error) {
 func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 	isExempt := isExemptFromBudget(text)
 	if !isExempt {
-		c.environment.Meter.SwitchStatement(text)
+		c.environment.Meter.NameStatement(text)
 		if err := c.checkBudget(); err != nil {
 			return nil, err
 		}

@@ -1,6 +1,6 @@
 """RELEASE SAVEPOINT gets 53400, so Django silently rolls back an outer atomic() block and returns normally.
 
-The app saves an order, and an optional audit row in a nested atomic() whose errors it catches. Three runaway queries exhaust the default budget
+The app saves an order, and an optional audit row in a nested atomic() whose errors it catches. Three runaway queries exhaust a hard budget
 inside the nested block. In the control, the nested block fails with a division by zero instead. Needs python3-django and python3-psycopg2.
 """
 import concurrent.futures
@@ -38,7 +38,7 @@ def save_order(cluster):
 
 def check():
     with Cluster() as cluster:
-        cluster.create_database("shop", budget={})
+        cluster.create_database("shop", budget={"ru_per_second": 1000, "burst_ru": 100_000})
         host, port = cluster.info["sql_addrs"][0].split(":")
         django.conf.settings.configure(DATABASES={"default": {
             "ENGINE": "django.db.backends.postgresql", "NAME": "shop", "USER": "shop", "PASSWORD": PASSWORD, "HOST": host, "PORT": port}})

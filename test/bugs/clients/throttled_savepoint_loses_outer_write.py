@@ -1,6 +1,6 @@
 """SAVEPOINT gets 53400, so Active Record reports the commit of an outer transaction that was rolled back.
 
-The app saves an order, and an optional audit row in a nested transaction whose errors it rescues. Three runaway queries exhaust the default
+The app saves an order, and an optional audit row in a nested transaction whose errors it rescues. Three runaway queries exhaust a hard
 budget before the nested transaction starts. In the control they do so after SAVEPOINT, and the order is committed. Needs ruby-activerecord and ruby-pg.
 """
 import concurrent.futures
@@ -45,7 +45,7 @@ def run_until_throttled(connection):
 
 def check():
     with Cluster() as cluster:
-        cluster.create_database("shop", budget={})
+        cluster.create_database("shop", budget={"ru_per_second": 1000, "burst_ru": 100_000})
         with cluster.connect("shop") as connection:
             connection.execute("CREATE TABLE orders (id serial PRIMARY KEY); CREATE TABLE audits (id serial PRIMARY KEY)")
             application = subprocess.Popen(["ruby", "-W0", "-e", APPLICATION, cluster.get_url("shop"), str(IS_CONTROL)],
