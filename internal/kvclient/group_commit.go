@@ -17,9 +17,7 @@ import (
 const (
 	// minGroupedCommitCount is the number of running two-phase commits from which further ones form groups.
 	minGroupedCommitCount = 8
-	// Beyond maxRunningGroupCount, only a full group starts.
-	maxRunningGroupCount = 3
-	maxMemberKeyCount    = 32
+	maxMemberKeyCount     = 32
 	// groupLockTimeout keeps one member's lock wait from delaying the others.
 	groupLockTimeout = time.Millisecond
 )
@@ -45,9 +43,9 @@ type groupResult struct {
 
 // commitQueue holds the members of one database on this node that wait for a group.
 type commitQueue struct {
-	mutex                       sync.Mutex
-	members                     []*groupMember
-	keyCount, runningGroupCount int
+	mutex                        sync.Mutex
+	members                      []*groupMember
+	keyCount, runningMemberCount int
 }
 
 func (t *txn) canJoinGroup(decision *message.Decision) bool {
@@ -106,9 +104,10 @@ func (d *database) enqueueCommit(member *groupMember) {
 	d.startGroupsLocked()
 }
 
+// startGroupsLocked waits for a full group, or for as many members as are running, so that no group is much smaller than the others.
 func (d *database) startGroupsLocked() {
 	queue := &d.commitLoad.queue
-	for len(queue.members) > 0 && (queue.runningGroupCount < maxRunningGroupCount || queue.keyCount >= maxListedKeyCount) {
+	for len(queue.members) > 0 && (len(queue.members) >= queue.runningMemberCount || queue.keyCount >= maxListedKeyCount) {
 		ctx, cancel := context.WithCancel(context.Background())
 		var count, keyCount, size int
 		for _, member := range queue.members {
@@ -119,13 +118,13 @@ func (d *database) startGroupsLocked() {
 		}
 		members := slices.Clone(queue.members[:count])
 		queue.members, queue.keyCount = slices.Delete(queue.members, 0, count), queue.keyCount-keyCount
-		queue.runningGroupCount++
+		queue.runningMemberCount += count
 		d.client.runtime.Go(func() {
 			defer cancel()
 			d.commitGroup(ctx, members)
 			queue.mutex.Lock()
 			defer queue.mutex.Unlock()
-			queue.runningGroupCount--
+			queue.runningMemberCount -= count
 			d.startGroupsLocked()
 		})
 	}

@@ -18,7 +18,8 @@ const (
 	largeDatabase = "large"
 	largeSchema   = `CREATE TABLE events (id uuid PRIMARY KEY DEFAULT gen_random_uuid(), batch integer NOT NULL, body text NOT NULL);
 CREATE INDEX ON events (batch)`
-	batchRowCount, initialBatchCount = 8, 150
+	insertPeriod                     = 3 * time.Second
+	batchRowCount, initialBatchCount = 2, 600
 )
 
 // batchWorkload inserts numbered batches of rows. It is safe for concurrent use.
@@ -32,22 +33,28 @@ type batchWorkload struct {
 // TestLargeDatabase merges the ranges of a database, and then rebuilds a replica of it, under writes and faults.
 func TestLargeDatabase(t *testing.T) {
 	runSeeds(t, func(s *simulation) {
-		c := s.startCluster("source", chooseOne(s.random, 3, 5), s.objectStore.formatURL("backup"))
+		c := s.startCluster("source", chooseOne(s.random, 3, 3, 5), s.objectStore.formatURL("backup"))
 		w := &batchWorkload{cluster: c}
 		c.restartWithRangeLimits(256<<10, 0)
 		c.createDatabaseWithSchema(largeDatabase, largeSchema)
 		for range initialBatchCount {
-			w.insertBatch()
+			w.insertBatch(time.Now())
 		}
 		w.waitForRanges("the splits", func(count int) bool { return count > 3 })
 		c.restartWithRangeLimits(256<<10, 1<<30)
 		// Simultaneous inserts form group commits.
-		stopClients := startLoops(16, func(int) time.Duration {
-			const period = 4 * time.Second
-			w.insertBatch()
-			return time.Until(time.Now().Truncate(period).Add(period))
+		stopClients := startLoops(28, func(int) time.Duration {
+			w.insertBatch(time.Now().Truncate(insertPeriod).Add(insertPeriod))
+			return time.Millisecond
 		})
-		c.injectFaults(15*time.Second, leaderFaults...)
+		time.Sleep(time.Until(time.Now().Truncate(insertPeriod).Add(insertPeriod)) + drawDuration(s.random, 10*time.Millisecond))
+		w.cyclePower(chooseOne(s.random, c.listNodes()...))
+		for range 2 {
+			rangeCount := len(w.waitForRanges("the list of ranges", func(int) bool { return true }))
+			home := w.waitForRanges("a merge", func(count int) bool { return count < rangeCount || count == 1 })[0]
+			w.cyclePower(c.findNode(chooseOne(s.random, home.ReplicaNodeIDs...)))
+		}
+		c.injectFaults(5 * time.Second)
 		w.waitForRanges("the merges", func(count int) bool { return count == 1 })
 		c.waitUntilReplicated()
 		merged := w.waitForRanges("the merges", func(count int) bool { return count == 1 })[0]
@@ -56,10 +63,9 @@ func TestLargeDatabase(t *testing.T) {
 		replaced.nodeID.Store(0)
 		replaced.ReplaceDisk(vfs.NewCrashableMem())
 		c.startNode(replaced)
-		for range 4 {
-			time.Sleep(drawDuration(s.random, 6*time.Second))
-			run := &faultRun{cluster: c, random: s.random, duration: drawDuration(s.random, 3*time.Second)}
-			run.cyclePower(chooseOne(s.random, replaced, chooseOne(s.random, c.storageNodes...)))
+		for range 2 {
+			time.Sleep(2*time.Second + drawDuration(s.random, 4*time.Second))
+			w.cyclePower(chooseOne(s.random, replaced, replaced, chooseOne(s.random, c.storageNodes...)))
 		}
 		c.waitUntilReplicated()
 		stopClients()
@@ -75,21 +81,31 @@ func (c *cluster) restartWithRangeLimits(maxRangeBytes, maxIsolatedRangeBytes in
 	}
 	placement := &c.settings.Placement
 	placement.MaxRangeBytes, placement.MaxIsolatedRangeBytes, placement.MergeDelay = maxRangeBytes, maxIsolatedRangeBytes, 5*time.Second
-	c.settings.SnapshotChunkBytes, c.snapshotBytesPerSecond = 4<<10, 512<<10
+	c.settings.SnapshotChunkBytes, c.snapshotBytesPerSecond = 1<<10, 64<<10
 	for _, target := range c.storageNodes {
 		c.startNode(target)
 	}
 	c.waitUntilReplicated()
 }
 
-func (w *batchWorkload) insertBatch() {
+func (w *batchWorkload) cyclePower(target *node) {
+	(&faultRun{cluster: w.cluster, random: w.random, duration: drawDuration(w.random, 3*time.Second)}).cyclePower(target)
+}
+
+func (w *batchWorkload) insertBatch(sendTime time.Time) {
 	w.mutex.Lock()
 	batch := len(w.results)
 	w.results = append(w.results, nil)
 	w.mutex.Unlock()
 	err := callWithTimeout(func(ctx context.Context) error {
-		const insert = "INSERT INTO events (batch, body) SELECT %d, repeat('x', 1000) FROM generate_series(1, %d)"
-		return client.RunScript(ctx, w.client, largeDatabase, fmt.Sprintf(insert, batch, batchRowCount))
+		const insert = "INSERT INTO events (batch, body) SELECT %d, repeat(gen_random_uuid()::text, 20) FROM generate_series(1, %d)"
+		connection, err := w.client.Connect(ctx, largeDatabase)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		time.Sleep(time.Until(sendTime))
+		return connection.Execute(fmt.Sprintf(insert, batch, batchRowCount))
 	})
 	w.requireDocumentedError(err)
 	w.mutex.Lock()
