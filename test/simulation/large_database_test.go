@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -63,10 +64,10 @@ func TestLargeDatabase(t *testing.T) {
 		replaced.nodeID.Store(0)
 		replaced.ReplaceDisk(vfs.NewCrashableMem())
 		c.startNode(replaced)
-		for range 2 {
-			time.Sleep(2*time.Second + drawDuration(s.random, 4*time.Second))
-			w.cyclePower(chooseOne(s.random, replaced, replaced, chooseOne(s.random, c.storageNodes...)))
-		}
+		waitForSnapshotTables(replaced)
+		w.cyclePower(replaced)
+		time.Sleep(time.Second + drawDuration(s.random, 6*time.Second))
+		w.cyclePower(chooseOne(s.random, c.storageNodes...))
 		c.waitUntilReplicated()
 		stopClients()
 		c.checkConsistency()
@@ -86,6 +87,21 @@ func (c *cluster) restartWithRangeLimits(maxRangeBytes, maxIsolatedRangeBytes in
 		c.startNode(target)
 	}
 	c.waitUntilReplicated()
+}
+
+// waitForSnapshotTables returns once a snapshot to receiver can resume, or after a timeout.
+func waitForSnapshotTables(receiver *node) {
+	fs := receiver.process.FS
+	root := fs.PathJoin(dataDirectory, "store", "snapshots")
+	for deadline := time.Now().Add(15 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		directories, _ := fs.List(root)
+		for _, directory := range directories {
+			if tables, _ := fs.List(fs.PathJoin(root, directory)); len(tables) > 2 && strings.HasPrefix(directory, "incoming") {
+				time.Sleep(100 * time.Millisecond)
+				return
+			}
+		}
+	}
 }
 
 func (w *batchWorkload) cyclePower(target *node) {
