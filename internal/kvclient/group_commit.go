@@ -13,7 +13,7 @@ import (
 )
 
 // Transactions without reads or locks commute unless one writes a key that another names. Such transactions share one two-phase
-// commit, and its version. A group that fails has no effect, and each member then commits by itself. See journal/group-commit.md.
+// commit, and its version. A group that fails has no effect, and each member then commits by itself. See journal/split-group-commit.md.
 const (
 	// minGroupedCommitCount is the number of running two-phase commits from which further ones form groups.
 	minGroupedCommitCount = 8
