@@ -110,9 +110,11 @@ func readHeapState() heapState {
 }
 
 // isNearCollection reports whether a collection may start within the next headroomStep. Go starts one early enough to end at the goal,
-// for which it has needed up to half of the live size, and after at most 95% of the growth.
+// and after 70% or more of the growth to it.
 func (h heapState) isNearCollection() bool {
-	return h.allocatedSize+headroomStep+max(h.liveSize/2, h.goalSize/20) >= h.goalSize
+	const maxUsualRunway = 512 << 20
+	runway := min((max(h.goalSize, h.liveSize)-h.liveSize)/10*3, max(maxUsualRunway, h.liveSize/2))
+	return h.allocatedSize+headroomStep+runway >= h.goalSize
 }
 
 // isNearLongCollection reports whether a collection that marks for over 100 ms may start soon. The live size includes the ballast.
