@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// connectionSize is the memory of an idle TLS connection with its session, in bytes.
+	// connectionSize is the memory of a TLS connection with its session and the stack of a running statement, in bytes.
 	connectionSize = 48 << 10
 	// sessionlessDivisor is the node's limit on sessions, divided by ingress.Config.MaxSessionlessCount.
 	sessionlessDivisor, minSessionlessCount = 4, 1024

@@ -75,6 +75,9 @@ func (x *plainExchange) sendResponse(status int, body []byte) error {
 	c, now := x.connection, time.Now()
 	output := append(strconv.AppendInt(append(x.output[:0], "HTTP/1.1 "...), int64(status), 10), ' ')
 	output = now.UTC().AppendFormat(append(append(output, http.StatusText(status)...), "\r\nDate: "...), http.TimeFormat)
+	if c.handler.drainContext.Err() != nil {
+		output = append(output, "\r\nConnection: close"...)
+	}
 	output = append(output, "\r\nContent-Type: "+contentType+"\r\n"+allowOriginHeader+": *\r\nContent-Length: "...)
 	output = append(strconv.AppendInt(output, int64(len(body)), 10), "\r\n\r\n"...)
 	copiedSize := min(len(body), maxPlainRequestSize)

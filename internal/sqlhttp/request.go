@@ -1,6 +1,7 @@
 package sqlhttp
 
 import (
+	"bytes"
 	"encoding/json"
 	"unicode/utf8"
 
@@ -88,9 +89,19 @@ func decodeArgument(value json.RawMessage) (argument sql.Argument) {
 	case 'n':
 		argument.IsNull = true
 	case '"':
-		_ = json.Unmarshal(value, &argument.Value) // The request was valid JSON.
+		argument.Value = decodeString(value)
 	default:
 		argument.Value = string(value)
 	}
 	return argument
+}
+
+// decodeString requires a valid JSON string.
+func decodeString(value json.RawMessage) string {
+	if bytes.IndexByte(value, '\\') < 0 {
+		return string(value[1 : len(value)-1])
+	}
+	var text string
+	_ = json.Unmarshal(value, &text)
+	return text
 }
