@@ -44,7 +44,9 @@ const (
 	AdvisoryLockIndexID = 1
 	// QueryLockIndexID has only locks, whose keys stand for queries.
 	QueryLockIndexID = 2
-	FirstUserIndexID = 8
+	// RolePasswordIndexID has the password verifier of each role, under its name.
+	RolePasswordIndexID = 3
+	FirstUserIndexID    = 8
 )
 
 // MakeDatabasePrefix returns the prefix of the named database, which is also the cluster key of its header. The keyed

@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -25,8 +26,10 @@ var ErrLoginTimeout = sqlstate.Errorf(sqlstate.CannotConnectNow, "the database's
 // Login is a client's attempt to connect to a database, which may not exist.
 type Login struct {
 	engine *Engine
-	// name is the user name. The operator's sessions share no state with the others of their database.
+	// name is the user name of the owner or of the operator. The operator's sessions share no state with the others of their database.
 	name, databaseName string
+	// roleName is set for any other user, whose sessions count among the owner's.
+	roleName string
 	// database is nil if there is none with the name.
 	database kv.Database
 	header   kv.Header
@@ -41,11 +44,14 @@ type Login struct {
 func (e *Engine) StartLogin(ctx context.Context, userName, databaseName string) (*Login, error) {
 	login := &Login{engine: e, name: userName, databaseName: databaseName}
 	isOperator := userName == tenant.MakeOperatorName(databaseName)
-	if userName != databaseName && !isOperator || !tenant.IsValidName(databaseName) {
+	if userName != databaseName && !isOperator {
+		login.name, login.roleName = databaseName, userName
+	}
+	if userName == "" || !tenant.IsValidName(databaseName) {
 		return login, nil
 	}
 	var cachedVersion kv.Version
-	if state := e.tenants.find(userName); state != nil {
+	if state := e.tenants.find(login.name); state != nil {
 		if login.cached = state.Schemas.GetLatest(); login.cached != nil {
 			cachedVersion = login.cached.Version
 		}
@@ -57,6 +63,8 @@ func (e *Engine) StartLogin(ctx context.Context, userName, databaseName string) 
 	if isOperator && err == nil {
 		database, header.IsSuspended = database.OpenForOperator(), false
 		header.Verifier, header.ReadOnlyVerifier = header.OperatorVerifier, nil
+	} else if login.roleName != "" && err == nil {
+		header.Verifier, err = tenant.ReadRoleVerifier(ctx, database, userName)
 	}
 	login.database, login.header, login.stored = database, header, stored
 	return login, err
@@ -91,12 +99,15 @@ func (l *Login) IsEquivalent(other *Login) bool {
 }
 
 func (l *Login) getVerifiers() tenant.Verifiers {
+	if l.roleName != "" {
+		return tenant.Verifiers{ReadWrite: l.header.Verifier, DatabaseName: l.databaseName}
+	}
 	return tenant.Verifiers{ReadWrite: l.header.Verifier, ReadOnly: l.header.ReadOnlyVerifier}
 }
 
 // StartConversation starts the SCRAM exchange; see tenant.Authenticator.
 func (l *Login) StartConversation(certificateHash []byte) (*tenant.Conversation, error) {
-	return l.engine.options.Authenticator.StartConversation(l.name, l.getVerifiers(), certificateHash)
+	return l.engine.options.Authenticator.StartConversation(l.getUserName(), l.getVerifiers(), certificateHash)
 }
 
 // FinishConversation is tenant.Conversation.RespondToFinal that also records which password the client has proven.
@@ -108,14 +119,14 @@ func (l *Login) FinishConversation(ctx context.Context, conversation *tenant.Con
 
 // CheckPassword returns SQLSTATE 28P01 unless password is the database's.
 func (l *Login) CheckPassword(ctx context.Context, password string) (err error) {
-	l.isReadOnly, err = l.engine.options.Authenticator.CheckPassword(ctx, l.name, l.getVerifiers(), password)
+	l.isReadOnly, err = l.engine.options.Authenticator.CheckPassword(ctx, l.getUserName(), l.getVerifiers(), password)
 	return err
 }
 
 // OpenSession returns a suspended session. The client must have proven the password.
 func (l *Login) OpenSession(options SessionOptions) (*Session, error) {
 	if l.database == nil {
-		return nil, tenant.NewLoginError(l.name)
+		return nil, tenant.NewLoginError(l.getUserName())
 	} else if l.header.IsSuspended {
 		return nil, sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `database "%s" is suspended`, l.databaseName)
 	}
@@ -155,8 +166,12 @@ func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot,
 	s.startContext()
 	snapshot, err := l.installCatalog(state.Schemas)
 	var initial *settings.Values
+	var role *catalog.Role
 	if err == nil {
-		initial, err = s.makeInitialSettings(snapshot)
+		role, err = l.authorizeRole(snapshot.Catalog)
+	}
+	if err == nil {
+		initial, err = s.makeLoginSettings(snapshot.Catalog, role)
 	}
 	if err == nil && !options.IsSingleRequest {
 		s.delayThrottledLogin()
@@ -168,6 +183,9 @@ func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot,
 		return nil, nil, err
 	}
 	s.initialize(snapshot, initial)
+	if role.OID != catalog.UserRoleOID {
+		s.runner.Session.SetSessionRole(role.OID)
+	}
 	l.engine.metrics.sessionCount.Inc()
 	if options.IsSingleRequest {
 		s.meter.Charge(admission.RequestUnit)

@@ -84,19 +84,6 @@ func newSession(engine *Engine, state *tenantState, options SessionOptions) *Ses
 	return s
 }
 
-// makeInitialSettings applies the defaults of ALTER DATABASE in snapshot, and then the client's startup parameters.
-func (s *Session) makeInitialSettings(snapshot *schema.Snapshot) (*settings.Values, error) {
-	initial := settings.Defaults.WithValidAssignments(snapshot.Catalog.GetDatabase().Settings)
-	var err error
-	for i := 0; i < len(s.options.Parameters) && err == nil; i++ {
-		initial, err = initial.With(s.options.Parameters[i][0], s.options.Parameters[i][1])
-	}
-	if err == nil && s.options.isReadOnly {
-		return initial.With("default_transaction_read_only", "on")
-	}
-	return initial, err
-}
-
 func (s *Session) initialize(snapshot *schema.Snapshot, initial *settings.Values) {
 	config := command.Config{
 		Connection: (*connection)(s), Database: &s.tenant.Database, Environment: &s.environment, Output: &s.buffer,

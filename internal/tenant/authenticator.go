@@ -67,12 +67,12 @@ func (a *Authenticator) CheckPassword(ctx context.Context, name string, verifier
 		if verifier == nil {
 			continue
 		}
-		if isCorrect, err := a.matchPassword(ctx, name, verifier, password); isCorrect || err != nil {
+		if isCorrect, err := a.matchPassword(ctx, cmp.Or(verifiers.DatabaseName, name), verifier, password); isCorrect || err != nil {
 			return index == 0, err
 		}
 	}
 	sleep(ctx, minFailureDuration-time.Since(startTime))
-	return false, a.refuseLogin(ctx, name)
+	return false, a.refuseLogin(ctx, name, verifiers.DatabaseName)
 }
 
 func (a *Authenticator) matchPassword(ctx context.Context, name string, verifier []byte, password string) (bool, error) {
@@ -113,15 +113,18 @@ func (a *Authenticator) findResult(key passwordKey) (isCorrect, isKnown bool) {
 	return false, isKnown
 }
 
-func (a *Authenticator) refuseLogin(ctx context.Context, name string) error {
-	a.failurePacer.DelayRefusal(ctx, name)
+func (a *Authenticator) refuseLogin(ctx context.Context, name, databaseName string) error {
+	a.failurePacer.DelayRefusal(ctx, cmp.Or(databaseName, name))
 	return NewLoginError(name)
 }
 
 // StartConversation starts a SCRAM-SHA-256 exchange. If the server offered SCRAM-SHA-256-PLUS, certificateHash is the
 // tls-server-end-point channel binding data; otherwise it is nil.
 func (a *Authenticator) StartConversation(name string, verifiers Verifiers, certificateHash []byte) (_ *Conversation, err error) {
-	conversation, nonce := &Conversation{authenticator: a, name: name}, rand.Text()
+	conversation, nonce := &Conversation{authenticator: a, name: name, databaseName: verifiers.DatabaseName}, rand.Text()
+	if verifiers.DatabaseName != "" {
+		name += "\x00" + verifiers.DatabaseName
+	}
 	conversation.exchange, err = a.startExchange(name, verifiers.ReadWrite, nonce, certificateHash)
 	if err == nil && verifiers.ReadOnly != nil {
 		conversation.readOnlyExchange, err = a.startExchange(name, verifiers.ReadOnly, nonce, certificateHash)
@@ -167,9 +170,9 @@ func (a *Authenticator) computeDigest(parts ...string) [sha256.Size]byte {
 
 // Conversation is the server side of one SCRAM exchange.
 type Conversation struct {
-	authenticator *Authenticator
-	name          string
-	exchange      *scram.ServerConversation
+	authenticator      *Authenticator
+	name, databaseName string
+	exchange           *scram.ServerConversation
 	// readOnlyExchange is nil without a read-only password. Its server-first-message equals that of exchange.
 	readOnlyExchange *scram.ServerConversation
 }
@@ -196,7 +199,7 @@ func (c *Conversation) RespondToFinal(ctx context.Context, clientFinal []byte) (
 			return []byte(serverFinal), nil
 		}
 	}
-	return nil, c.authenticator.refuseLogin(ctx, c.name)
+	return nil, c.authenticator.refuseLogin(ctx, c.name, c.databaseName)
 }
 
 // IsReadOnly reports whether the client has proven the read-only password.

@@ -17,6 +17,8 @@ import (
 // Verifiers are those of one user name. A nil ReadWrite stands for a database that does not exist.
 type Verifiers struct {
 	ReadWrite, ReadOnly []byte
+	// DatabaseName is set for a role, whose name other databases can have too. The logins of a database share their limits.
+	DatabaseName string
 }
 
 func makeKeyFactors(iterationCount int) scram.KeyFactors {
@@ -75,7 +77,7 @@ func (s *Service) setVerifiers(ctx context.Context, name string, settings Settin
 	if err != nil {
 		return err
 	}
-	verifiers, err := applyPasswords(Verifiers{database.Header.Verifier, database.Header.ReadOnlyVerifier}, credentials.KeyFactors, settings)
+	verifiers, err := applyPasswords(Verifiers{ReadWrite: database.Header.Verifier, ReadOnly: database.Header.ReadOnlyVerifier}, credentials.KeyFactors, settings)
 	if settings.Password != nil {
 		update.Verifier = verifiers.ReadWrite
 	}

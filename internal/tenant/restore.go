@@ -174,7 +174,7 @@ func (s *Service) RestoreDatabase(ctx context.Context, name string, point Restor
 		return kv.Snapshot{}, err
 	}
 	replaced := kv.Snapshot{Incarnation: header.Incarnation, CreatedAt: time.Now().UnixMicro(), Label: kv.ReplacedStateLabel}
-	if replaced, err = s.cluster.RestoreDatabase(ctx, name, replaced, state); err != nil {
+	if replaced, err = s.cluster.RestoreDatabase(ctx, name, replaced, s.keepRolePasswords(ctx, name, state)); err != nil {
 		return kv.Snapshot{}, err
 	}
 	return replaced, s.flushSnapshot(ctx, name, header.GetCreationVersion(), replaced)
@@ -188,7 +188,7 @@ func (s *Service) CloneDatabase(ctx context.Context, name string, settings Setti
 	}
 	_, state, err := s.readState(ctx, sourceName, point)
 	if err == nil {
-		header, err = s.cluster.CreateDatabaseFrom(ctx, name, header, state)
+		header, err = s.cluster.CreateDatabaseFrom(ctx, name, header, replaceRolePasswords(state, nil))
 	}
 	if errors.Is(err, kv.ErrConflict) || sqlstate.HasCode(err, sqlstate.AdminShutdown) {
 		err = ErrSourceChanged

@@ -1,7 +1,9 @@
 package harness
 
 import (
+	"cmp"
 	"context"
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -18,7 +20,9 @@ var LargeBudget = &adminapi.BudgetUpdate{RUPerSecond: new(int64(100_000_000)), B
 // Database is a database of a test cluster.
 type Database struct {
 	adminapi.CreatedDatabase
-	cluster *Cluster
+	// RoleName, if set, is the user of GetURI instead of the owner.
+	RoleName string
+	cluster  *Cluster
 }
 
 // CreateDatabase creates a database with a generated password. A nil budget means the default.
@@ -31,7 +35,8 @@ func (c *Cluster) CreateDatabase(t testing.TB, name string, budget *adminapi.Bud
 
 // GetURI returns the database's connection URI on the query node at queryNodeIndex.
 func (d Database) GetURI(queryNodeIndex int) string {
-	return adminapi.MakeConnectionURI(d.cluster.QueryNodes[queryNodeIndex].Address, d.Name, d.Password)
+	uri := adminapi.MakeConnectionURI(d.cluster.QueryNodes[queryNodeIndex].Address, d.Name, d.Password)
+	return strings.Replace(uri, "//"+d.Name+":", "//"+cmp.Or(d.RoleName, d.Name)+":", 1)
 }
 
 // Connect connects through the query node at queryNodeIndex. The connection closes with the test.

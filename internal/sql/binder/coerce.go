@@ -140,6 +140,9 @@ func (b *Binder) Coerce(expr *plan.Expr, target *types.Type) *plan.Expr {
 }
 
 func (b *Binder) CastExplicitly(expr *plan.Expr, target *types.Type) *plan.Expr {
+	if target.Is(types.AnyArray) && expr.Type.Element != nil {
+		return expr
+	}
 	result := b.tryCoerce(expr, target, builtins.Explicit)
 	switch {
 	case result == nil:

@@ -162,6 +162,17 @@ func (n RoleNames) ResolveRole(name string) (*Role, error) {
 	return nil, sqlstate.Errorf(sqlstate.UndefinedObject, `role "%s" does not exist`, name)
 }
 
+// ResolveSettableRole returns the role that SET ROLE name selects in a session of sessionRoleOID, or RevokedRoleOID with an error.
+func (n RoleNames) ResolveSettableRole(sessionRoleOID OID, name string) (OID, error) {
+	role := n.FindRole(name)
+	if role == nil {
+		return RevokedRoleOID, sqlstate.Errorf(sqlstate.InvalidParameterValue, `role "%s" does not exist`, name)
+	} else if !n.Catalog.IsMember(sessionRoleOID, role.OID, OptionSet) {
+		return RevokedRoleOID, sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set role "%s"`, name)
+	}
+	return role.OID, nil
+}
+
 // GetName returns the name of a role, as pg_get_userbyid does.
 func (n RoleNames) GetName(oid OID) string {
 	if role := n.Catalog.GetRole(oid); role != nil {

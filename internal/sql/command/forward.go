@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/hotrow"
@@ -38,7 +39,9 @@ func isDecodable(candidate *types.Type) bool {
 // makeRequest returns nil unless another node can execute the statement of a started portal.
 func (e *Executor) makeRequest(p *portal.Portal, row kv.Read) *hotrow.Request {
 	compiled := p.Compiled
-	if e.database.IsOperator || p.Statement.Command == "" || p.Prepared != nil && p.Prepared.Location != e.environment.Location ||
+	// The other node derives the role from the settings, as in a session of the database's owner.
+	if e.database.IsOperator || e.Runner.Session.GetSessionRole() != catalog.UserRoleOID ||
+		p.Statement.Command == "" || p.Prepared != nil && p.Prepared.Location != e.environment.Location ||
 		len(p.Statement.Query.Statements) > 1 ||
 		slices.ContainsFunc(compiled.Columns, func(column plan.Column) bool { return !isDecodable(column.Type) }) ||
 		slices.ContainsFunc(compiled.ParameterTypes, func(parameter *types.Type) bool { return !isDecodable(parameter) }) {

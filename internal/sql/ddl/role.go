@@ -111,7 +111,8 @@ func (e *executor) createRole(statement *pg.CreateRoleStmt) error {
 	if selfGrant.Options != 0 {
 		role.Members = append(role.Members, selfGrant)
 	}
-	if err := cmp.Or(e.put(role), e.checkRoleLimits()); err != nil {
+	// A restore can have left the password of an earlier role with this name.
+	if err := cmp.Or(e.put(role), e.checkRoleLimits(), e.storeVerifier(role.Name, nil)); err != nil {
 		return err
 	}
 	parents, err := resolveRoleList(options["addroleto"].GetArg().GetList().GetItems(), e.resolveRole)
@@ -141,7 +142,10 @@ func (e *executor) setRoleAttributes(verb string, role *catalog.Role, nodes []*p
 				deniedAttribute = "BYPASSRLS"
 			}
 		case "superuser", "createdb", "isreplication":
-			deniedAttribute = strings.ToUpper(strings.TrimPrefix(option.Defname, "is"))
+			// No role has these. The output of pg_dumpall turns them off.
+			if isOn {
+				deniedAttribute = strings.ToUpper(strings.TrimPrefix(option.Defname, "is"))
+			}
 		case "connectionlimit":
 			if getOptionText(option.Arg) != "-1" {
 				return sqlstate.Unsupportedf("CONNECTION LIMIT of a role")
@@ -156,14 +160,6 @@ func (e *executor) setRoleAttributes(verb string, role *catalog.Role, nodes []*p
 		if deniedAttribute != "" && (isOn || verb == "alter") {
 			return newDenial("%s role", verb).WithDetail("Only roles with the %[1]s attribute may %[2]s roles with the %[1]s attribute.", deniedAttribute, verb)
 		}
-	}
-	return nil
-}
-
-// setPassword applies a PASSWORD clause, which may be nil.
-func (e *executor) setPassword(_ *catalog.Role, option *pg.DefElem) error {
-	if option.GetArg() != nil {
-		return sqlstate.Unsupportedf("the password of a role")
 	}
 	return nil
 }
@@ -202,9 +198,12 @@ func (e *executor) renameRole(statement *pg.RenameStmt) error {
 	} else if e.isRoleInUse(role) {
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "session user cannot be renamed")
 	}
+	if err := cmp.Or(e.checkNewRoleName(statement.Newname), e.checkAdministrator("rename", role)); err != nil {
+		return err
+	}
 	return edit(e, role, func(role *catalog.Role) error {
 		role.Name = statement.Newname
-		return cmp.Or(e.checkNewRoleName(role.Name), e.checkAdministrator("rename", role))
+		return e.moveVerifier(statement.Subname, role.Name)
 	})
 }
 
@@ -228,7 +227,7 @@ func (e *executor) dropRoles(statement *pg.DropRoleStmt) error {
 		}
 	}
 	for _, role := range roles {
-		if err := cmp.Or(e.removeObject(role.OID), e.setPassword(role, &pg.DefElem{}),
+		if err := cmp.Or(e.removeObject(role.OID), e.storeVerifier(role.Name, nil),
 			e.removeMemberships(func(m catalog.Membership) bool { return m.MemberOID == role.OID })); err != nil {
 			return err
 		}

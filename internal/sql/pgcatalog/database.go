@@ -133,8 +133,10 @@ func (s *scan) listTimeZones() {
 	}
 }
 
+var availableExtensions = append([]*catalog.Extension{plpgsqlExtension}, catalog.AvailableExtensions...)
+
 func (s *scan) listAvailableExtensions() {
-	for _, extension := range append([]*catalog.Extension{plpgsqlExtension}, catalog.AvailableExtensions...) {
+	for _, extension := range availableExtensions {
 		isInstalled := extension == plpgsqlExtension || s.Catalog.FindExtension(extension.Name) != nil
 		s.add("name", extension.Name, "default_version", extension.Version,
 			"installed_version", convertEmptyToNull(includeIf(isInstalled, extension.Version)), "comment", extension.Comment)

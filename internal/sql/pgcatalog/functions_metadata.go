@@ -19,6 +19,49 @@ func (r *registry) defineMetadataFunctions() {
 		{Name: "catdesc", Type: types.Text}, {Name: "baredesc", Type: types.Text},
 	}, listKeywords)
 	r.define("pg_index_column_has_property", types.Bool, getIndexColumnProperty, types.RegClass, types.Int4, types.Text)
+	r.define("pg_basetype", types.RegType, getBaseType, types.RegType)
+	r.define("pg_column_is_updatable", types.Bool, isColumnUpdatable, types.RegClass, types.Int2, types.Bool)
+	r.define("oidvectortypes", types.Text, formatTypeVector, types.OidVector)
+	// As in PostgreSQL for a table without statistics.
+	r.define("pg_stat_get_live_tuples", types.Int8, returnConstant(0), types.Oid)
+	r.define("pg_stat_get_dead_tuples", types.Int8, returnConstant(0), types.Oid)
+	r.defineSet("pg_available_extensions", []types.Field{{Name: "name", Type: types.Name}, {Name: "default_version", Type: types.Text}, {Name: "comment", Type: types.Text}},
+		func(call) ([][]any, error) {
+			return mapSlice(availableExtensions, func(e *catalog.Extension) []any { return []any{e.Name, e.Version, e.Comment} }), nil
+		})
+}
+
+func getBaseType(c call) (any, error) {
+	if found := c.Catalog.GetType(c.getOID(0)); found != nil {
+		for found.Domain != nil {
+			found = found.Domain.Base
+		}
+		return found.GetCatalogOID(), nil
+	}
+	return nil, nil
+}
+
+func isColumnUpdatable(c call) (any, error) {
+	table := c.Catalog.GetTable(c.getOID(0))
+	if table == nil {
+		return false, nil
+	}
+	position, isUpdatable := table.FindColumnByID(catalog.ColumnID(c.args[1].GetInt())), listUpdatableColumns(c.Environment, table)
+	hasTriggers := c.args[2].GetBool() && table.HasInsteadOfTrigger(catalog.TriggerOnUpdate) && table.HasInsteadOfTrigger(catalog.TriggerOnDelete)
+	return position >= 0 && (getRelationKind(table) == 'r' || hasTriggers || isUpdatable != nil && isUpdatable[position]), nil
+}
+
+func formatTypeVector(c call) (any, error) {
+	oids := c.args[0].GetArray().Elements
+	if err := c.Meter.Step(functionStepCount * len(oids)); err != nil {
+		return nil, err
+	}
+	return strings.Join(mapSlice(oids, func(oid types.Datum) string {
+		if found := c.Catalog.GetType(catalog.OID(oid.GetInt())); found != nil {
+			return getNames(c.Environment).FormatBaseType(found)
+		}
+		return choose(oid.GetInt() == 0, "-", "???")
+	}), ", "), nil
 }
 
 var keywordCategories = map[pg.KeywordKind]struct{ code, description string }{

@@ -6,7 +6,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/settings"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // resolvedRole is the result of the last lookup of the parameter role.
@@ -42,13 +41,7 @@ func (s *SessionState) HasDefiner() bool { return s.current.definerOID != 0 }
 
 // ResolveSettableRole returns the role that SET ROLE name selects.
 func (s *SessionState) ResolveSettableRole(name string) (catalog.OID, error) {
-	role := catalog.RoleNames{Catalog: s.environment.Catalog, DatabaseName: s.database.Name}.FindRole(name)
-	if role == nil {
-		return catalog.RevokedRoleOID, sqlstate.Errorf(sqlstate.InvalidParameterValue, `role "%s" does not exist`, name)
-	} else if !s.environment.Catalog.IsMember(s.GetSessionRole(), role.OID, catalog.OptionSet) {
-		return catalog.RevokedRoleOID, sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set role "%s"`, name)
-	}
-	return role.OID, nil
+	return catalog.RoleNames{Catalog: s.environment.Catalog, DatabaseName: s.database.Name}.ResolveSettableRole(s.GetSessionRole(), name)
 }
 
 // applyAccess derives environment.Access, and reports whether it has changed. SET ROLE trusts the session's catalog, so the role is

@@ -19,6 +19,7 @@ func (v *Verifier) verifyStatement(p *portal.Portal, commits bool) (err error) {
 	r := v.runner
 	switch {
 	case !r.transaction.hasQueried || !r.retryScope.isOpen() || p.Statement.Node.GetTransactionStmt() != nil:
+	case r.transaction.state.isInBlock() && !commits && r.retryScope.check == checkComplete && p.Compiled != nil && p.Compiled.OnlyAssignsSettings():
 	case p.HasWrites() && commits: // The commit verifies everything.
 	case p.HasWrites() && !p.Result.ReturnsRows && v.canPostponeCheck(p):
 		v.postponeCheck()
