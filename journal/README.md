@@ -94,6 +94,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Search indexes: one entry per term and row](search-indexes.md)
 - [The catalog: one compact record per object, in sorted slices](catalog-format.md)
 - [Filters and security levels](security-levels.md)
+- [Roles and row-level security](roles.md)
 - [Keys and the target list](target-lists.md)
 - [Privileges, and tagged fields in catalog records](privileges.md)
 - [Stored expressions: canonical SQL text, printed by binding it again](stored-expressions.md)
