@@ -64,6 +64,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 - [Isolation: the causes of the tails, and what each mechanism gains](isolation.md)
 - [Budgets that apps survive](budgets.md)
+- [Autoscaling budgets](autoscaling-budgets.md)
 - [Containment: code that does not meter itself](containment.md)
 - [CPU scheduling: slots, and yielding through the network poller](cpu-scheduling.md)
 - [Overload of a node: a self-clocking gate](overload-gate.md)

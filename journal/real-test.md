@@ -19,6 +19,19 @@ every active database had 35 kB, the network's share of the tail was unknown, an
 **Wrong guess:** that the join waits for storage twice, and the login at its startup message. The null server was then slower than the idle cluster, 12.3 ms against 10.3 ms. With a round trip of 30 ms,
 808e25a9 took 0.1 ms for the startup, 31.4 ms for SCRAM and 31.4 ms for the join. The null server now makes those two calls.
 
+## The slowest 1% on one machine
+
+These are single runs with the defaults, on four cores of a machine that ran other tests and compilers. The differences between the commits are within its noise.
+
+| Nodes | First query p99, ms | Over the null server's | Slowest 1%: SCRAM, query, all other steps, ms | CPU per operation, µs |
+| --- | --- | --- | --- | --- |
+| 808e25a9 | 98 | 1.44 | 56, 38, 19 | 900 |
+| 808e25a9, `--nodes-per-database 2` | 104 | 1.14 | 60, 40, 13 | 918 |
+| 56f85a04 | 100 | 0.99 | 43, 42, 18 | 1,045 |
+| 56f85a04, `--steer` | 66 | 1.08 | 23, 18, 39 | 889 |
+
+Most of the tail is in the two steps that wait for storage. The null server has nearly the same tail, so here it is mostly the wait for a core, and not the cluster's work. The ratio to the null server is the figure to compare on such a machine.
+
 ## Why the steady neighbors fell behind
 
 At full size, 43 to 351 of their 500 operations per second had completed when a second was reported (inherited). Each steady database had a pool of two connections for 50 operations per second,
