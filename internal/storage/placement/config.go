@@ -38,7 +38,8 @@ type Config struct {
 	// spreads them evenly at any load. That costs CPU time, but a failed node then interrupts fewer databases. See journal/cells.md.
 	PrimaryRUPerSecond int64
 	// SpareNodeCount is the least number of nodes in a complete group beyond ReplicaCount, which is how many nodes a group can replace
-	// by itself. A negative value means none.
+	// by itself. A negative value means none: a node then has the fewest peers, but each repair and each second hot database needs
+	// another group. Use it only to compare group sizes; see journal/cells.md.
 	SpareNodeCount int
 }
 

@@ -34,7 +34,8 @@ func (e HTTPEndpoint) Post(ctx context.Context, config *pgconn.Config, document 
 	if err != nil {
 		return nil, err
 	}
-	address := url.URL{Scheme: "postgres", User: url.UserPassword(config.User, config.Password), Host: config.Host, Path: config.Database}
+	address := url.URL{Scheme: "postgres", User: url.UserPassword(config.User, config.Password), Path: config.Database}
+	_, address.Host = pgconn.NetworkAddress(config.Host, config.Port)
 	request.Header.Set("Neon-Connection-String", address.String())
 	request.Header.Set("Neon-Raw-Text-Output", "true")
 	request.Header.Set("Neon-Array-Mode", "true")
