@@ -16,9 +16,9 @@ import (
 
 // A round is one freshness check. Reads join it until its first one, the owner, closes and sends it. So it is sent after each has begun.
 //
-// In the event loop, the owner closes it at the end of its batch. Elsewhere it does so at once, unless maxUnpacedCount rounds are in flight. It
-// then waits for a reply, or for a read that arrives 1/pacingDivisor of a round trip after the last round was sent. That needs no timer.
-const maxUnpacedCount, pacingDivisor = 3, 4
+// In the event loop, the owner closes it at the end of its batch. Elsewhere it does so at once, unless maxUnpacedCount reads are in flight. It
+// then waits for a reply, or for a read that arrives pacingInterval after the last round was sent. That needs no timer.
+const maxUnpacedCount, pacingInterval = 4, 750 * time.Microsecond
 
 // queueKey identifies the reads that can share a round. A leader that confirms by itself may wait, so each range then has its own rounds.
 type queueKey struct {
@@ -35,9 +35,9 @@ type checkTable struct {
 type checkQueue struct {
 	key       queueKey
 	openRound *round
-	// sentCount is the number of rounds in flight.
-	sentCount             int
-	lastSentAt, roundTrip time.Duration
+	// sentCount is the number of reads in flight.
+	sentCount  int
+	lastSentAt time.Duration
 }
 
 // round is guarded by the table's mutex while it is open, and then belongs to its owner until that wakes the others.
@@ -99,7 +99,7 @@ func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quo
 		c.checks.queues[key] = queue
 	}
 	isPaced = !isUrgent && queue.sentCount >= invariants.VaryValue("maxUnpacedCount", maxUnpacedCount, 1) &&
-		c.config.Runtime.Now()-queue.lastSentAt <= queue.roundTrip/pacingDivisor
+		c.config.Runtime.Now()-queue.lastSentAt < pacingInterval
 	open := queue.openRound
 	if open == nil {
 		owned = roundPool.Get().(*round)
@@ -129,13 +129,13 @@ func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum) {
 	eventloop.YieldToBatchEnd()
 	queue, sentAt := r.queue, c.config.Runtime.Now()
 	c.checks.mutex.Lock()
-	queue.openRound, queue.sentCount, queue.lastSentAt = nil, queue.sentCount+1, sentAt
+	queue.openRound, queue.sentCount, queue.lastSentAt = nil, queue.sentCount+len(r.waiters), sentAt
 	c.checks.mutex.Unlock()
 
 	updates := c.sendRound(ctx, r, quorum)
 
 	c.checks.mutex.Lock()
-	queue.sentCount, queue.roundTrip = queue.sentCount-1, c.config.Runtime.Now()-sentAt
+	queue.sentCount -= len(r.waiters)
 	if queue.openRound != nil {
 		queue.openRound.wakeOwnerLocked()
 	} else if queue.sentCount == 0 {
