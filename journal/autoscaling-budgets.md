@@ -32,6 +32,7 @@ Single runs of `workload noisy` on four cores of a busy machine, with three stor
 | `--default-viral-budget`, 4,000 reads/s for 30 s | All served, at 5,783 RU/s |
 | The same with 4,000 writes/s | All served, at 20,521 RU/s |
 | The runaway beside them, for 60 s | 1,151 RU/s |
+| The same runaway on 4,000 rows in `workload real`, whose scan is cheap | 2,126 and 2,285 RU/s; 808e25a9 gave 1,141 and 1,221 |
 | 13 kinds of expensive runaway for 8 to 10 s, with a burst of 5,000 RU | 13,000 to 22,000 RU each, in all |
 | `unread-results`, with 100 connections, for 8 s | 33,000 RU, all in the first half |
 | `ddl-flood`, `connection-storm`, `prepared-statements` | 6,200, 10,300 and 25,800 RU/s. Their operations are cheap, so they autoscale. No neighbor's operation failed. |
