@@ -114,7 +114,10 @@ func (t *txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count i
 	}
 	var response message.Response
 	advance := &message.AdvanceSequence{Sequence: sequence, Count: count, Row: t.sequences.template}
-	t.sequences.template = nil
+	if advance.Row != nil {
+		t.sequences.lastSerial++
+		advance.Serial, t.sequences.template = t.sequences.lastSerial, nil
+	}
 	if err := t.sequences.routeToSequence(ctx, sequence.ID, func(clusterKey []byte) error { return t.sequences.allocateValues(ctx, clusterKey, advance, &response) }); err != nil {
 		return 0, 0, err
 	}

@@ -31,6 +31,8 @@ type sequenceClient struct {
 	values []sequenceValue
 	// template is the next message.AdvanceSequence.Row. checkedRow is the last with its value, while home holds its locks.
 	template, checkedRow *message.RowTemplate
+	// lastSerial is the last message.AdvanceSequence.Serial.
+	lastSerial uint64
 	// hasShownValue is message.Locker.HasShownSequenceValue.
 	hasShownValue bool
 	// token is zero, or is valid for the locks of lockedIDs and values. Only a transaction without read locks needs it.
@@ -82,6 +84,9 @@ func (s *sequenceClient) callWithSequenceLocks(ctx context.Context, ids []uint32
 		locks[index] = message.Lock{Span: keys.Span{Start: keys.AppendIndexID(nil, id)}, Mode: message.ModeTableRowExclusive, LockOrigin: t.makeLockOrigin()}
 	}
 	request := message.Request{Body: body, Snapshot: t.snapshot, Locker: t.makeLocker(kv.LockWait)}
+	if advance, isAdvance := body.(*message.AdvanceSequence); isAdvance && advance.Serial != 0 {
+		request.Flags = message.FlagRepeatable
+	}
 	request.Locker.Locks, request.Locker.IsOptional = append(request.Locker.Locks, locks...), false
 	if err := t.callWithLocker(ctx, &request, response); err != nil {
 		return err

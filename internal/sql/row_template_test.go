@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"testing"
@@ -8,7 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
 const noteSchema = `CREATE TABLE post (id bigint PRIMARY KEY); INSERT INTO post VALUES (1), (2), (3);
@@ -57,4 +63,29 @@ func TestInsertWithASequenceLocksAndChecksItsKeys(t *testing.T) {
 			other.Run("ROLLBACK")
 		}
 	})
+}
+
+// repeatingSender discards the first reply to each request that a voter may fail to confirm.
+type repeatingSender struct{ kv.Sender }
+
+func (s repeatingSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	if message.AcceptsConfirmingVoter(request) {
+		reply, err := s.Sender.Send(ctx, clusterKey, request)
+		var response message.Response
+		if err != nil || response.Decode(reply) != nil || response.Details != nil && response.Details.IsSequenceStored {
+			return reply, err
+		}
+	}
+	return s.Sender.Send(ctx, clusterKey, request)
+}
+
+func TestUnconfirmedInsertSkipsNoSequenceValue(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	options := sql.Options{Cluster: cluster.NewClient(kvclient.Config{Sender: repeatingSender{cluster}})}
+	connection := sqltest.Connect(t, sqltest.StartNodeWithOptions(t, cluster, options, pgwire.Options{}).CreateDatabase("shop"))
+	connection.Run(noteSchema)
+	connection.Run("BEGIN")
+	for index := range 100 {
+		require.Equal(t, fmt.Sprint(index+1), connection.Run("INSERT INTO note (post_id) VALUES (1) RETURNING id"))
+	}
 }

@@ -193,6 +193,8 @@ const (
 	FlagKeepsSchema
 	// FlagRecovery passes the fence of an unfinished forced recovery.
 	FlagRecovery
+	// FlagRepeatable marks an AdvanceSequence with a Serial.
+	FlagRepeatable
 )
 
 // Request is any request. It is addressed to the home range if its cluster key is the database prefix.
@@ -296,5 +298,6 @@ func (r *Request) Decode(data []byte) error {
 // repeat, and its reply need only reflect what was committed when it was sent.
 func AcceptsConfirmingVoter(request []byte) bool {
 	requestType := Type(request[0])
-	return (requestType == TypeRead || requestType == TypeCheckConditions || requestType == TypeAcquire || requestType == TypeOpen) && Flags(request[1])&FlagSkipConfirm == 0
+	return (requestType == TypeRead || requestType == TypeCheckConditions || requestType == TypeAcquire || requestType == TypeOpen || Flags(request[1])&FlagRepeatable != 0) &&
+		Flags(request[1])&FlagSkipConfirm == 0
 }

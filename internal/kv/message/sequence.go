@@ -10,6 +10,8 @@ type AdvanceSequence struct {
 	Count    int
 	// Row, if set, is the row of the first value. Home locks and checks it if that needs no wait.
 	Row *RowTemplate
+	// Serial counts the transaction's requests with a Row. A repeated one gets the same reserved value, and so leaves no gap.
+	Serial uint64
 }
 
 // GetType implements Body.
@@ -19,6 +21,7 @@ func (b *AdvanceSequence) codeFields(c *coder) {
 	codeRecord(c, 1, &b.Sequence, codeSequence)
 	codeInteger(c, 2, &b.Count)
 	codeOptionalRecord(c, 3, &b.Row, codeRowTemplate)
+	codeInteger(c, 4, &b.Serial)
 }
 
 // SetSequence stores the state of the sequence ID.

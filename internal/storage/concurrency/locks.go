@@ -26,8 +26,9 @@ const (
 // lockWaiter is the locktable.Owner.Waiter of a transaction.
 type lockWaiter struct {
 	// current is the transaction's latest request. An earlier one that is still here takes no more locks.
-	current *operation
-	queue   waitQueue
+	current        *operation
+	queue          waitQueue
+	lastAllocation rowAllocation
 }
 
 // getLocksLocked returns the database's lock table, which it creates if necessary.

@@ -130,7 +130,7 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 		return err
 	}
 	key, stored, cache, err := a.loadSequence(sequence.ID)
-	if err != nil {
+	if err != nil || a.tryRepeatAllocation(advance) {
 		return err
 	}
 	count := advance.Count
@@ -146,12 +146,11 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 	isReserved = isReserved && first == cache.state.LastValue+sequence.Increment
 	details := a.getDetails()
 	details.SequenceState.LastValue, details.SequenceVersion, details.Count = first, stored.Version, allocatedCount
-	if advance.Row != nil && a.tryCheckRow(advance.Row.SubstituteValue(first)) {
-		details.RowCheckedAt = a.appliedVersion
-	}
+	a.checkRow(advance)
 	cache.state, cache.releasableIncarnation = next, a.request.Incarnation
 	if isReserved {
 		cache.remainingCount -= allocatedCount
+		a.recordAllocation(advance)
 		return nil
 	}
 	cache.streakCount++
