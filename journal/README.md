@@ -8,6 +8,9 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Commit protocol: presumed abort, write buffer on the query node](commit-protocol.md)
 - [Locks for transaction blocks](locking.md)
 - [Carrying the lock table through a leader change](lock-handover.md)
+- [One concurrency limit, and proportional update locks](concurrency-limit.md)
+- [Row templates: an insert with a sequence in one request](row-templates.md)
+- [Ordering a block before a later writer: modeled, and not built](reordering-blocks.md)
 - [The transaction runner](transaction-runner.md)
 - [Transaction states as enumerations](transaction-states.md)
 - [Contention between transaction blocks](explicit-transactions.md)

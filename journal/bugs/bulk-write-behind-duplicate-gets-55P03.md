@@ -15,8 +15,8 @@ And a holder that had already idled for 30 s ended with `25P03` before the coord
 
 **Cost.** One request per 256 locks, and two more, after a wait of 5 s. A bulk write without a duplicate also waits those 5 s for a holder that has idled for 30 s.
 
-**What remains.** The wait still ends with `55P03` if the holder's own lock covers a span, because only the holder's query node knows those keys.
-Its expected failure is test/bugs/history/insert_behind_bulk_duplicate_gets_55P03.
+**Behind a span.** If the holder's own lock covers a span, its heartbeats [tell whether it has written the key](escalated-row-locks.md), which test/bugs/history/insert_behind_bulk_duplicate_gets_55P03 checks.
+A bulk write behind another bulk write still gets `55P03`, because neither node has both sets of keys.
 
 **Tests.** `TestBulkInsertWaitsOnlyForTheIdleHolderOfADuplicate`, `TestBulkWriteTerminatesAnIdleHolderOnlyAfterCheckingItsKeys`, and in test/bugs/history
 bulk_insert_behind_duplicate_gets_55P03, bulk_insert_behind_many_locks_gets_55P03 and bulk_insert_terminates_holder_of_duplicate.

@@ -7,7 +7,7 @@ Three were fixed: `40001` for [an autocommit `COPY`](implicit-transaction-neithe
 
 **`55P03` and `25P03` behind an idle block.** The holder has shown its client a row, and has written. A statement that changes the row must be ordered after the holder, or the holder must fail. If the holder's
 client is itself awaiting that statement, which PostgreSQL allows, neither can ever proceed, and the server cannot see that dependency. So it can only hang, fail the waiter, or fail the holder. It fails the waiter after
-5 s, and a holder that has apparently been abandoned after 30 s. Committing the holder at an earlier version would save some cases, but not one in which a third transaction has seen the change.
+5 s, and a holder that has apparently been abandoned after 30 s. [Committing the holder at an earlier version](../reordering-blocks.md) would save some cases, but not one in which a third transaction has seen the change.
 
 **`40001` after idling, and after DDL.** A block that has only read loses its locks once it idles while another waits, because PostgreSQL lets that writer proceed, and the block may never end. If it later writes, and what its client has
 seen has changed, no serial order has both. DDL is the same case with the catalog as the data: a block that still holds its locks makes the DDL wait. The only alternative is that every writer and migration waits for every idle reader.
