@@ -21,10 +21,7 @@ import (
 const (
 	// startupTimeout bounds the time from a connection's acceptance to its authentication.
 	startupTimeout = 30 * time.Second
-	// A session's first unbatchedReadCount reads bypass the event loop. Their statements are often planned, which would delay a batch, and a
-	// short session saves the move between the pollers.
-	unbatchedReadCount = 4
-	scramMechanism     = "SCRAM-SHA-256"
+	scramMechanism = "SCRAM-SHA-256"
 	// boundSCRAMMechanism is scramMechanism with channel binding.
 	boundSCRAMMechanism = "SCRAM-SHA-256-PLUS"
 
@@ -264,7 +261,6 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 	// Authentication is long work, so it has not used the event loop.
 	if c.tcp != nil {
 		c.tcp.SetReader(c.task)
-		c.tcp.PostponeEventLoop(unbatchedReadCount)
 		c.resumeSession = func(*eventloop.Task) { c.runStage(func() error { return c.serveMessages(c.continueIdleRead(nil)) }) }
 	}
 	session, err := login.OpenSession(sql.SessionOptions{

@@ -33,14 +33,7 @@ func (c *Conn) RemoveReader() error {
 	return c.changePoller()
 }
 
-// PostponeEventLoop leaves the next readCount reads in Go's poller. It must precede the first read after SetReader.
-func (c *Conn) PostponeEventLoop(readCount int) { c.postponedReadCount = readCount }
-
 func (c *Conn) prepareTaskRead() {
-	if c.postponedReadCount > 0 {
-		c.postponedReadCount--
-		return
-	}
 	if isEnabled := eventloop.CountRead(); isEnabled != (c.socket != nil) && c.writeMutex.TryLock() {
 		// After a failure, such as a lack of file descriptors, c keeps its poller.
 		_ = c.changePoller()

@@ -27,7 +27,6 @@ type Conn struct {
 	// reader is nil unless the event loop may poll the connection. isDrained is set if the last read has left no input.
 	reader                   *eventloop.Task
 	isDrained, isNonBlocking bool
-	postponedReadCount       int
 	// peek is peekOnce, which is bound once.
 	hasPeeked bool
 	peek      func(descriptor uintptr) (isDone bool)
