@@ -85,6 +85,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Send windows, and delays from the round trip](send-windows.md)
 - [The node-to-node transport](transport.md)
 - [The encoding of storage requests](request-encoding.md)
+- [Idle connections without a stack](idle-connections.md)
 - [Logins of HTTP requests](http-logins.md)
 - [PBKDF2 iterations of password verifiers](password-iterations.md)
 - [Where an idle database's first query spends its time](first-query.md)

@@ -80,7 +80,8 @@ The first five ran with goroutines, once each. That version's p99 at 1,500/s fro
 
 ## What remains
 
-- **The p99 misses its target of twice the quiet one.** It is 3 to 5 times that at 1,500/s. A waiting login still holds its TLS state, and the node collects every 3 s.
+- **The p99 misses its target of twice the quiet one.** It is 3 to 5 times that at 1,500/s. With [smaller connections](idle-connections.md) and [more headroom](heap-headroom.md#rare-collections-on-query-nodes), a storm of 8 s had one collection.
+  In one pair of runs, the quiet and storm p99 went from 3.3 and 15 ms to 2.2 and 11, and that of first queries in the storm from 54 to 31. On a busier machine it was 10 and 46 ms. Twice the growth rate of the headroom did not avoid that collection.
 - **A storm that shares every attribute cannot be told apart.** Above the node's rate of key exchanges, the new connections of its neighbors fail too.
   In a profile of that case, handshakes had 51% of the processor, statements 27% and logins 2%, so no order of the queue can serve all of them.
   The expected failure is test/bugs/containment/connection_storm_fails_neighbor_logins. In two runs, 128 and 150 of 239 first queries failed at 2,500 connections/s.

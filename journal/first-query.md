@@ -76,3 +76,17 @@ Not built:
 
 - Exempting every light database from batches. By calculation, half of a Zipf fleet's reads would then cost two more packets.
 - Answering the first SCRAM message without storage, which would hide a round trip behind PBKDF2. Salts are random and stored in the header.
+
+## Round trips and CPU time of a login
+
+With TLS, a first query makes seven round trips to its client: TCP, the request for TLS, TLS, the startup message, two for SCRAM, and the query. The read of the header already overlaps the fourth. None was removed.
+
+| Option | Outcome |
+| --- | --- |
+| `sslnegotiation=direct` in issued URIs | Not built. It saves one, but libpq before version 17 rejects the parameter. Clients can add it. |
+| A cleartext password inside TLS | Not built. It saves one, but with `sslmode=require` any intermediary could obtain the password. |
+| Send the SASL request with the server's TLS Finished message | Not built. It saves one only if the client is farther away than storage, and a cancel request over TLS would get an unexpected reply. |
+| Derive salts from the name, so that the first SCRAM reply needs no storage | Not built. It hides at most the client's PBKDF2, and a node cannot know whether a stored verifier has such a salt. |
+| A session's first four reads bypass the event loop | No gain. In three alternating runs of the testbed, the median was 11.8, 11.5, 10.7 ms before and 11.8, 11.4, 13.5 after, and the p99 25, 26, 17 and 19, 20, 27. It is "Keep a session's first reads out of the event loop", which a later commit removes. |
+
+In a profile of a connection storm, the TLS handshake was 3.2 s of 5.9: X25519 1.2 s, ML-KEM 0.9 s and the signature 0.4 s, all in Go's library. The gain in the p99 came from [rarer collections](heap-headroom.md#rare-collections-on-query-nodes).

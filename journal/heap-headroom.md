@@ -22,3 +22,29 @@ first: `memmove`, `stackpoolalloc`, `heapSetTypeSmallHeader` and `memclrNoHeapPo
 
 With that and [reused sessions](hot-row-forwarding.md#on-separate-machines), no later run on VMs had a timeout at 20,000/s without a fault. One had a stall of 0.8 s,
 1.6 s after the database's move, which no log explains. The case of 1.2 million databases was not repeated.
+
+## Rare collections on query nodes
+
+**Problem.** With 900 active databases, a query node's live heap was 220 MB in 1.5 million objects, mostly plans, their instances and catalogs. At 6,000 operations/s it allocated 17 MB/s, and marked for 0.35 to 0.63 s
+every 20 s. That is 2% of the time, so collections set the p99. No allocation site had more than 9% of the bytes.
+
+| Option | Outcome |
+| --- | --- |
+| Fewer allocations and pointers | Not built, except for [stacks](idle-connections.md): halving both would take changes at dozens of sites. |
+| A higher limit with the same steps | Not built: 32 MiB per collection needs 60 collections to reach 2 GiB. |
+| A fixed headroom | Not built: a burst would touch all of it at once, as above. |
+| **Raise the goal by 64 MiB every 2 s while the heap is near it** | Chosen. A node that allocates less than 32 MiB/s does not collect before its target interval, and a faster one touches new pages at only that rate. |
+
+A query node aims at two minutes, after which Go collects anyway, with at most 3/8 of `--memory` and 4 GiB. A storage node keeps its 10 s and 1 GiB.
+
+`baltradb testbed` with one query node and three storage nodes, 900 active databases and 6,000 operations/s for 22 s. All processes shared four cores of a busy machine. Three alternating runs, each with about 220 first queries:
+
+| Version | Collections in 20 s | Query node's CPU, µs | App mix p99, ms | First query p99, ms |
+| --- | --- | --- | --- | --- |
+| `8a6024bd` | 2, 2, 2 | 130, 133, 129 | 48, 41, 41 | 28, 36, 28 |
+| With pooled coroutines | 2, 1, 2 | 133, 128, 125 | 57, 40, 35 | 31, 33, 22 |
+| Also with this headroom, and the unrelated commits up to `122bed42` | 1, 1, 1 | 125, 127, 124 | 36, 33, 34 | 23, 18, 18 |
+
+In one run of 45 s, the last collection was in its first seconds, while the statements were being planned. The cost is resident memory, and a page fault for each 4 KiB of the first cycle.
+
+**Wrong guess:** that Go starts a collection at most half of the live size before its goal. On one processor it started earlier, so the controller now assumes Go's lower bound of 70%.

@@ -69,3 +69,26 @@ wrong ones; once it is cached it does not wait.
 libpq could not log in with 8 of 13 unusual passwords (inherited). PostgreSQL checks prohibited characters before it normalizes,
 and RFC 4013 after. `preparePassword` agreed with PostgreSQL 17's `pg_saslprep` on 1,198,050 inputs: planes 0 to 2, 14 to 16
 and part of 3, each code point in three contexts. Cleartext checks also try the RFC's form, for verifiers that were stored before.
+
+## Keep-alive connections in the event loop
+
+**Problem.** A statement of a page cost 1.8 times as much over HTTP as from a pool, against a target of 1.15. `net/http` starts a goroutine per request to notice a disconnection, and cannot use the event loop.
+The check of the password added a goroutine and a request to storage.
+
+| Option | Outcome |
+| --- | --- |
+| Another HTTP server for the whole port | Not built: the admin API and WebSockets use `net/http`, and no library runs in the event loop. |
+| **After a successful query, take the connection from `net/http`, and return it for any request that is not a short, plain query** | Chosen. The parser accepts only the strictest form, so `net/http` still decides every unusual or invalid request. |
+| **Home's replies to reads, and the read cache's freshness checks, carry a digest of the verifiers, the incarnation and the schema version** | Chosen. A confirmed reply with the digest of the reused login proves as much as a header does, so a read needs no second request. Writes, errors, other users and queries that run for 30 ms still read the header. |
+| Reuse a session that has had no effect | Not built. A new session is about 9 of the 11.6 kB that a request allocates. |
+
+`workload fleet --pages-over` with TLS, 100 databases and 2,000 statements/s. One storage node and one query node had one core each of a busy machine, so the event loop was off. CPU µs per statement, in three alternating runs:
+
+| Transport | Query node | Storage | Sum |
+| --- | --- | --- | --- |
+| Pools | 107, 113, 143 | 96, 103, 119 | 203, 216, 262 |
+| HTTP before | 280, 269, 287 | 134, 135, 135 | 414, 404, 422 |
+| HTTP after | 193, 176, 197 | 117, 113, 118 | 310, 289, 315 |
+
+That is 1.2 to 1.5 times the cost of pools, so **the target is missed**. In single runs at 3,000 statements/s, taking the connections from `net/http` alone took the sum from 326 to 283, and the digest to 256.
+In a profile, the rest is the new session (18 µs, and the page faults of its memory), JSON (10 µs), and the header for the page's one write. A failed statement now takes two round trips in sequence.
