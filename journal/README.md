@@ -52,6 +52,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 - [Placement without a master](placement.md)
 - [Replica groups, degraded nodes and forced recovery](replica-groups.md)
+- [Cells: primaries, and steering by a generated map](cells.md)
 - [Recovery as one durable plan](recovery-plan.md)
 - [Where the range map lives](routing-directory.md)
 - [The stall of an overloaded node](overloaded-node.md)

@@ -1,0 +1,52 @@
+# Cells: primaries, and steering by a generated map
+
+## Problem
+
+Every query node talked to every storage node, and every storage node led ranges, so few messages shared a packet or a log write. An unsafe prototype took the app mix from
+314 to 232 µs and from 3.8 to 1.9 socket writes, with one leader and few connections (inherited).
+
+## Placement
+
+| Option | Finding |
+| --- | --- |
+| A fixed set of three nodes per primary | In a group of five, one node is in both sets and holds twice the data. |
+| A fixed primary, with followers by replica count | A primary has several quorum followers. |
+| **A fixed primary and secondary, with the third replica by count** | In the model, 20 nodes hold 18 to 22 replicas. An existing group of five moves 0.24 of its replicas. |
+
+The first two were rejected by argument. The layout stores the cells, so that a join changes no other group's roles. A primary above `--primary-ru-per-second` sheds leaderships, because otherwise one node would
+bound its cell's throughput. The default, one core of metered work, is an estimate for four cores. An isolated database prefers a node of no cell.
+
+**Failures in the model.** A move toward a cell replaced a dead voter, and so put two replicas in one failure domain; it now needs a settled range. A group that grew kept one node
+in two roles, with 29 replicas beside 14. Removing such roles in one pass made the layout change again with the same members, which the property test found.
+
+## Steering
+
+The affinity port is now the top of the keyed hash, so it depends on no layout. The map orders the ports by cell, and cuts them into one equal part per query node.
+It is computed on request, so no node has background work for it.
+
+| How a viral database spreads | Finding, by argument |
+| --- | --- |
+| Three nodes for every database | It triples the cached copies, and is still a limit. |
+| A map with the hot databases, which the balancer polls | Each poll asks every storage node. |
+| The port's connection count | At 500 connections per port, a viral pool does not stand out. |
+| All new traffic leaves a busy node | HTTP traffic would oscillate between nodes. |
+| **The balancer lowers a busy node's share multiplicatively, and raises it additively** | Built, and tested through HAProxy 2.6. No Lua runs per connection. Open connections do not move. |
+
+## Measurements
+
+Four cores of a shared machine, with the read cache on, in three alternating runs. That is below the load of the event loop, and a fifth of the fleet's load per storage node.
+
+```sh
+baltradb testbed --storage-nodes 6 --query-nodes 2 --network-threads 1 baltradb workload fleet --databases 300 --active-percent 50 --rate 6000 --warmup 6s --duration 5s
+```
+
+| Variant | CPU µs per operation | Write calls |
+| --- | --- | --- |
+| `--primary-ru-per-second=-1` | 339, 338, 349 | 4.46, 4.61, 4.56 |
+| Cells | 349, 346, 287 | 4.19, 4.31, 4.23 |
+| Cells and `--steer` | 363, 293, 361 | 4.00, 3.54, 3.95 |
+
+**This misses the target of 1.6 write calls, and primaries alone saved no CPU time at this load.** The cause was not profiled. With only 150 active databases, the busiest may be isolated and led by
+other nodes. Nothing was measured at 0.4 ms. Request pacing was not built, and no batching mechanism was removed, because these figures do not show that one is redundant.
+
+Steering by key also puts a viral database on the same query node as its range's neighbors, until that node is busy. `--steer` does not imitate that last step.
