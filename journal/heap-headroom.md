@@ -48,3 +48,13 @@ A query node aims at two minutes, after which Go collects anyway, with at most 3
 In one run of 45 s, the last collection was in its first seconds, while the statements were being planned. The cost is resident memory, and a page fault for each 4 KiB of the first cycle.
 
 **Wrong guess:** that Go starts a collection at most half of the live size before its goal. On one processor it started earlier, so the controller now assumes Go's lower bound of 70%.
+
+A short `workload real` did not confirm the gain. It had one query node, 1,000 databases and 5,000 operations/s for 8 s, so its heap was small and still growing.
+
+| Query node | CPU of all nodes, µs | First query p99, ms |
+| --- | --- | --- |
+| With a storage node's headroom | 228, 226 | 26, 31 |
+| With its own | 235, 220, 223 | 42, 34, 29 |
+| The same without [huge pages](huge-pages.md) | 214, 227 | 40, 26 |
+
+A page fault took 2.2 µs on that machine. No run was long enough to reach the second cycle of two minutes.
