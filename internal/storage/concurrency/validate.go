@@ -197,7 +197,8 @@ func (a *attempt) loadRecords(mutations []message.Mutation) (err error) {
 
 // readRecord returns the latest record of the mutation's key, with its value only if the mutation replaces that.
 func (a *attempt) readRecord(mutation *message.Mutation, index int) (record mvcc.Record, err error) {
-	isKnown := mutation.Condition == message.ConditionImpliedAbsent && a.request.GetType() == message.TypeCommit
+	// The first key of a message.Prepare shows whether its chunk has been resolved already.
+	isKnown := mutation.Condition == message.ConditionImpliedAbsent && (index > 0 || a.request.GetType() == message.TypeCommit)
 	if a.existences != nil && a.view.leader.getCache().IsCurrent(a.existences[index]) {
 		isKnown, a.reader.Cost = true, a.reader.Cost+a.existences[index].Cost
 		if a.existences[index].IsPresent {
