@@ -51,6 +51,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## Placement and scale
 
 - [Placement without a master](placement.md)
+- [One large range per large database](large-ranges.md)
+- [Group commits and joins in a split database](split-group-commit.md)
 - [Replica groups, degraded nodes and forced recovery](replica-groups.md)
 - [Cells: primaries, and steering by a generated map](cells.md)
 - [Recovery as one durable plan](recovery-plan.md)
