@@ -55,7 +55,7 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 	state, change, size := home.backup, a.describeChange(pending, version), 0
 	if listener != nil {
 		change.Time = home.dateChangeLocked(version, listener.GetWallTime().UnixMicro())
-		a.writer.LogChange(a.tenant.prefix, &change, pending.mutations, pending.deltas)
+		home.outcomeWindow.AddChange(version, a.writer.LogChange(a.tenant.prefix, &change, pending.mutations, pending.deltas, pending.loggedCommitID))
 		size = a.addToBacklogLocked(pending, &change)
 	} else {
 		change.Time, state.HasGap = time.Now().UnixMicro(), true

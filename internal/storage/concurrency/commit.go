@@ -1,6 +1,7 @@
 package concurrency
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -89,6 +90,11 @@ func (a *attempt) findOutcome() (isFound bool, err error) {
 	}
 	if err != nil || recordedAt <= request.Snapshot {
 		return false, err
+	}
+	if a.hasFlag(message.FlagResend) {
+		if a.response.Version, err = a.reader.FindLoggedOutcome(a.tenant.prefix, request.CommitID, request.Snapshot); a.response.Version != 0 || err != nil {
+			return a.response.Version != 0, err
+		}
 	}
 	a.response.Version, err = a.reader.FindOutcome(a.tenant.prefix, request.CommitID, request.Snapshot)
 	if errors.Is(err, message.StatusTooOld) {
@@ -203,7 +209,11 @@ func (a *attempt) getSizeDelta(mutations []message.Mutation) (sizeDelta int64) {
 // writeDecisionLocked writes what every commit keeps at home: its outcome, its schema change and its dropped spans.
 func (a *attempt) writeDecisionLocked(pending *proposal, decision *message.Decision, version kv.Version) {
 	request := &a.request
-	a.writer.SetOutcome(a.tenant.prefix, request.CommitID, version, true)
+	if pending.isOnePhase && a.canLogOutcomeLocked() {
+		pending.loggedCommitID = request.CommitID
+	} else {
+		a.writer.SetOutcome(a.tenant.prefix, request.CommitID, version, true)
+	}
 	a.addWriteVolumeLocked(decision.WrittenSize)
 	pending.decision, pending.forwardedCommits = decision, decision.ForwardedCommits
 	for _, forwardedCommit := range decision.ForwardedCommits {
@@ -220,6 +230,13 @@ func (a *attempt) writeDecisionLocked(pending *proposal, decision *message.Decis
 			Version: version, Spans: decision.Drops,
 		})
 	}
+}
+
+// canLogOutcomeLocked reports whether a resend would find a one-phase commit in the change log. A first delivery does not search
+// there, and a registered two-phase commit may yet log a lower version.
+func (a *attempt) canLogOutcomeLocked() bool {
+	hasChangeLog := a.server.config.Backup != nil && a.view.isHome && !bytes.Equal(a.tenant.prefix, keys.SystemPrefix)
+	return hasChangeLog && !a.hasFlag(message.FlagResend) && len(a.view.registrations) == 0 && a.view.outcomeWindow.ContainsSnapshot(a.request.Snapshot)
 }
 
 // writeHeader replaces the header, or deletes it if header is nil.

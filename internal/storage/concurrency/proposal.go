@@ -29,6 +29,8 @@ const (
 type proposal struct {
 	// commitID is set if the command records that commit's outcome.
 	commitID message.CommitID
+	// loggedCommitID equals it if the change log holds that outcome.
+	loggedCommitID message.CommitID
 	// forwarded commits get the outcome of that commit.
 	forwardedCommits []kv.ForwardedCommit
 	// isReclaim is set if the command removes records that mutations does not name.

@@ -51,8 +51,9 @@ type view struct {
 	// usage includes the proposed commands.
 	usage usageRecord
 	// backup includes the proposed commands too. loggedAt is an upper bound on the versions of the change log.
-	backup   message.BackupState
-	loggedAt kv.Version
+	backup        message.BackupState
+	loggedAt      kv.Version
+	outcomeWindow mvcc.OutcomeWindow
 	// gapVersion is an upper bound on the versions of message.MarkBackupGap and of unlogged changes. An earlier image closes no gap.
 	gapVersion kv.Version
 	// backlog measures the changes for whose upload commits may wait.
@@ -92,6 +93,7 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	loaded := &view{tenant: owner, leader: rangeLeader, isHome: rangeLeader.span.Contains(owner.prefix)}
 	loaded.pages = rangeLeader.server.scanCache.OpenSet(rangeLeader.nonce, owner.prefix)
 	loaded.resentAt, loaded.loggedAt = rangeLeader.getAppliedVersion(), rangeLeader.getAppliedVersion()
+	loaded.outcomeWindow = mvcc.MakeOutcomeWindow(loaded.loggedAt)
 	loaded.gapVersion = kv.Version(rangeLeader.gapVersion.Load())
 	loaded.writtenAt.raiseAll(rangeLeader.getAppliedVersion())
 	loaded.deletedAt.raiseAll(rangeLeader.getAppliedVersion())

@@ -1,6 +1,8 @@
 package mvcc
 
 import (
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -25,10 +27,22 @@ func appendChangeKey(buffer, databasePrefix []byte, version kv.Version) []byte {
 	return appendVersion(append(append(buffer, databasePrefix...), 0), version)
 }
 
-// LogChange logs change with the writes among mutations. deltas is nil, or has the result of MakeLoggedDelta for each.
-func (w *Writer) LogChange(databasePrefix []byte, change *message.Change, mutations []message.Mutation, deltas [][]byte) {
+// splitChangeKey returns the version in the key of a change, and the encoded commit ID that may follow it.
+func splitChangeKey(clusterKey, databasePrefix []byte) (version kv.Version, encodedID []byte) {
+	length := len(databasePrefix) + 1 + versionLength
+	_, version = splitHistoryKey(clusterKey[:length])
+	return version, clusterKey[length:]
+}
+
+// LogChange logs change with the writes among mutations. deltas is nil, or has the result of MakeLoggedDelta for each. Unless id is
+// zero, the change takes the place of SetOutcome, at the same cost.
+func (w *Writer) LogChange(databasePrefix []byte, change *message.Change, mutations []message.Mutation, deltas [][]byte, id message.CommitID) (encodedSize int) {
 	space := keys.MakeHistorySpace(keys.ChangeHistory, getEpoch(change.Version))
 	w.storedKey = appendChangeKey(space.AppendKey(w.storedKey[:0], nil), databasePrefix, change.Version)
+	if id != (message.CommitID{}) {
+		w.storedKey = message.AppendCommitID(w.storedKey, id)
+		w.Cost += admission.WrittenKeyCost + admission.WrittenByteCost*admission.Cost(len(codec.AppendUint(w.value[:0], change.Version)))
+	}
 	w.value = change.Append(w.value[:0])
 	for index := range mutations {
 		if mutation := &mutations[index]; deltas != nil && deltas[index] != nil {
@@ -38,6 +52,7 @@ func (w *Writer) LogChange(databasePrefix []byte, change *message.Change, mutati
 		}
 	}
 	_ = w.historyBatch.Set(w.storedKey, w.value, nil)
+	return len(w.value)
 }
 
 // LogChunk logs the resolution of intents at version. Unless keepsWrites is set, it logs only that writes are missing.
@@ -67,7 +82,7 @@ func (r *Reader) ReadChanges(databasePrefix []byte, minVersion, maxVersion kv.Ve
 		changes = append(changes, kv.Pair{Value: r.retain(value)})
 		isFull := len(r.arena) >= invariants.VaryValue("maxChangePageSize", maxChangePageSize, 2<<10) || len(changes) == maxChangePageKeyCount
 		if isFull {
-			_, maxVersion = splitHistoryKey(clusterKey)
+			maxVersion, _ = splitChangeKey(clusterKey, databasePrefix)
 		}
 		return !isFull, nil
 	})
