@@ -154,12 +154,13 @@ func (s *Store) sendSourceQueries(r *replica, needsConfirmation bool) {
 	for _, damage := range s.damage.damages {
 		copyQuery.StoredSpans = append(copyQuery.StoredSpans, damage.Spans...)
 	}
-	for _, member := range listVoters(r.descriptor) {
+	for _, member := range r.descriptor.Replicas {
 		if member.ReplicaID == r.id {
 			continue
 		}
 		s.sendReplicaReference(member.NodeID, spanCopyQueryRecord, copyQuery)
-		if needsConfirmation {
+		// A learner cannot lead, and so cannot send the snapshot that ends a quarantine.
+		if needsConfirmation && !member.IsLearner {
 			s.sendReplicaReference(member.NodeID, intactQueryRecord, intactQuery)
 		}
 	}
