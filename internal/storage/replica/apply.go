@@ -46,6 +46,7 @@ type applier struct {
 	minBulkBytes int
 
 	lastCommitTick int
+	round          proposalRound
 
 	// tasks, entryBatch and the buffers are scratch space.
 	tasks                     []applyTask

@@ -60,8 +60,9 @@ func (l *leadership) Propose(command *Command, done func(Outcome)) {
 		inbox.proposers = append(inbox.proposers, l)
 	}
 	l.submitted = append(l.submitted, proposal{command: command, done: done})
+	inbox.countCommandLocked(command)
 	switch {
-	case inbox.isLogWriting && !l.store.isHalted.Load():
+	case inbox.holdsCommandsLocked() && !l.store.isHalted.Load():
 		inbox.mutex.Unlock()
 	case inbox.isLoopRunning || len(command.Batch) > maxSmallCommandBytes:
 		l.store.wakeLoopAndUnlock()
@@ -74,11 +75,11 @@ func (l *leadership) Propose(command *Command, done func(Outcome)) {
 	}
 }
 
-// proposeSubmitted runs the loop for the submitted commands, unless an iteration has taken them or a log write holds them.
+// proposeSubmitted runs the loop for the submitted commands, unless an iteration has taken them or will take them.
 func (s *Store) proposeSubmitted() {
 	s.inbox.mutex.Lock()
 	s.inbox.isProposalTaskQueued = false
-	if len(s.inbox.proposers) == 0 || s.inbox.isLogWriting && !s.isHalted.Load() {
+	if len(s.inbox.proposers) == 0 || s.inbox.holdsCommandsLocked() && !s.isHalted.Load() {
 		s.inbox.mutex.Unlock()
 		return
 	}
@@ -124,6 +125,8 @@ func (s *Store) proposeCommands(r *replica) {
 		}
 		l.entrySizes = append(l.entrySizes, count)
 		l.proposedCount += count
+		s.applier.round.leadership = l
+		s.applier.round.commandCount += count
 	}
 }
 

@@ -1,9 +1,6 @@
 package replica
 
 import (
-	"math"
-	"time"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/baltra/baltradb/internal/codec"
@@ -32,9 +29,7 @@ type outbox struct {
 	records []byte
 	// urgency is the highest among the records.
 	urgency urgency
-	// openedAt is the time of the first record.
-	openedAt time.Duration
-	held     []heldAppend
+	held    []heldAppend
 	// isListed means that peerTable.unsent holds the peer.
 	isListed bool
 }
@@ -50,7 +45,7 @@ func (s *Store) openOutbox(nodeID kv.NodeID, recordUrgency urgency) *outbox {
 		s.peers.unsent = append(s.peers.unsent, to)
 	}
 	if len(to.records) == 0 {
-		to.records, to.openedAt = append(to.records, make([]byte, maxBatchHeaderLength)...), s.config.Clock.Now()
+		to.records = append(to.records, make([]byte, maxBatchHeaderLength)...)
 	}
 	to.urgency = max(to.urgency, recordUrgency)
 	return &to.outbox
@@ -83,13 +78,14 @@ func (s *Store) sendRaftMessage(r *replica, kind byte, message *raftpb.Message) 
 }
 
 func (s *Store) sendBatches() {
-	if len(s.peers.unsent) == 0 {
+	round := &s.applier.round
+	if len(s.peers.unsent) == 0 && round.leadership == nil {
 		return
 	}
-	now, waiting, earliestDeadline := s.config.Clock.Now(), s.peers.unsent[:0], time.Duration(math.MaxInt64)
+	now, waiting, earliestDeadline := s.config.Clock.Now(), s.peers.unsent[:0], noDeadline
 	for _, to := range s.peers.unsent {
 		deadline := now
-		if to.urgency == nonQuorumUrgency {
+		if to.urgency == nonQuorumUrgency && !s.events.hasTick {
 			deadline = s.getDeadline(&to.outbox)
 		}
 		if to.isListed = deadline > now; to.isListed {
@@ -99,9 +95,10 @@ func (s *Store) sendBatches() {
 		}
 	}
 	s.peers.unsent = waiting
-	if len(waiting) > 0 {
-		s.runLoopAt(earliestDeadline, now)
+	if round.leadership != nil {
+		earliestDeadline = min(earliestDeadline, round.deadline)
 	}
+	s.runLoopAt(earliestDeadline, now)
 }
 
 func (s *Store) sendBatch(to *peer) {
