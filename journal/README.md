@@ -39,6 +39,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Scrubbing, and the repair of corrupt replicas](scrubbing.md)
 - [The structure of the multi-Raft store](replica-store.md)
 - [The Raft log and the cost of a write](raft-log.md)
+- [The cost of a small write in storage](write-cost.md)
 - [Elections and durability](election-durability.md)
 - [Quorum-confirmed reads against leases](read-confirmation.md)
 - [Failure detection](failure-detection.md)

@@ -68,7 +68,8 @@ func (s *Store) runLoopAt(deadline, now time.Duration) {
 	} else if peers.timer != nil {
 		peers.timer.Stop()
 	}
-	if peers.timerDeadline = deadline; deadline == noDeadline {
+	peers.timerDeadline = deadline
+	if deadline == noDeadline {
 		return
 	}
 	peers.timer = s.config.Clock.AfterFunc(deadline-now, func() {
