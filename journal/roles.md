@@ -42,3 +42,14 @@ check of its owner. The others were `LOGIN` of `CREATE USER`, `relforcerowsecuri
 
 The login limits were keyed by user name, which had always been the database's name. A role name such as `authenticator` would have made tenants share a lock and a
 failure budget, so they are keyed by database.
+
+## Public apps and generated statements
+
+The migrations of seven public Lovable apps, a convenience sample, ran on the template of `examples/row-security` with a stub of Supabase's storage schema. They leave 638 policies.
+The same 55 statements fail on PostgreSQL 17.10 and here, and no other on either; two of the apps have no failure. A script then inserted up to two rows per table, and ran a count, a `DELETE` and a
+`SELECT ... FOR UPDATE` on each relation as `anon`, as two users and as `service_role`. Of 2,232 outcomes (row counts or errors), 956 have rows and 2 differ. In both, PostgreSQL returns no row
+because it folds the missing `UPDATE` policy to false, and we refuse a function of the `SELECT` policy. The first guess was `true OR f()`. That was wrong for these two, but is a difference
+that would fail a working query, so it is fixed.
+
+Every fourth seed of `test/differential` runs under policies. 30 such seeds, with 14,620 statements, showed two differences, both documented and now skipped: the order in `ON CONFLICT`, and
+PostgreSQL's validation of a foreign key, which reports a violation for a parent row that `FORCE` hides.

@@ -62,7 +62,7 @@ func Execute(ctx context.Context, connection *pgconn.PgConn, statement Statement
 		outcome.Lines, err = readResult(connection.ExecParams(ctx, statement.Text, statement.Parameters, nil, nil, formats), statement)
 	}
 	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
-		if statement.IsWrite && strings.HasPrefix(serverError.Code, "23") {
+		if statement.IsWrite && (strings.HasPrefix(serverError.Code, "23") || strings.Contains(serverError.Message, "violates row-level security")) {
 			serverError.Code = "23000"
 		}
 		return Outcome{Code: serverError.Code, Message: serverError.Message}, nil

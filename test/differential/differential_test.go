@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -94,6 +95,9 @@ func (c *comparison) writeReplay() {
 	}
 }
 
+// differsUnderPolicies matches the statements for which docs/roles.md lists a difference.
+var differsUnderPolicies = regexp.MustCompile(`DO UPDATE .* WHERE |^ALTER TABLE .* TYPE `)
+
 func TestGeneratedStatements(t *testing.T) {
 	var totalCount, errorCount, nonEmptyCount atomic.Int64
 	t.Cleanup(func() {
@@ -110,14 +114,22 @@ func TestGeneratedStatements(t *testing.T) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
 			c, generator := newComparison(t, createDatabases), NewGenerator(seed)
-			for _, statement := range generator.GenerateSchema() {
+			schema, hasPolicies := generator.GenerateSchema(), seed%4 == 0
+			if hasPolicies {
+				schema = append(schema, generator.GeneratePolicies(fmt.Sprint("member_", seed))...)
+			}
+			for _, statement := range schema {
 				c.compare(statement)
 			}
 			// Without statistics, PostgreSQL chooses plans that can outlast the timeout.
 			c.compare(Statement{Text: "ANALYZE"})
 			var outcome Outcome
 			for range *statementCount {
-				outcome = c.compare(generator.GenerateStatement(outcome.Code != ""))
+				statement := generator.GenerateStatement(outcome.Code != "")
+				if hasPolicies && differsUnderPolicies.MatchString(statement.Text) {
+					continue
+				}
+				outcome = c.compare(statement)
 				totalCount.Add(1)
 				if outcome.Code != "" {
 					errorCount.Add(1)

@@ -46,7 +46,10 @@ func (g *Generator) GenerateSchema() []Statement {
 			texts = append(texts, g.drawIndex(created))
 		}
 	}
-	texts = append(texts, g.drawLargeTable()...)
+	return makeWrites(append(texts, g.drawLargeTable()...))
+}
+
+func makeWrites(texts []string) []Statement {
 	statements := make([]Statement, len(texts))
 	for i, text := range texts {
 		statements[i] = Statement{Text: text, IsWrite: true}
@@ -284,4 +287,26 @@ func renumberParameters(text string, drawn [][]byte) (_ string, used [][]byte) {
 		return fmt.Sprint("$", numbers[placeholder])
 	})
 	return text, used
+}
+
+// GeneratePolicies returns statements after which the session has a new role, from which policies hide a part of every table.
+func (g *Generator) GeneratePolicies(roleName string) []Statement {
+	texts := []string{"CREATE ROLE " + roleName + " ROLE CURRENT_USER", "GRANT ALL ON SCHEMA public TO " + roleName}
+	names := []string{"large"}
+	for _, t := range g.tables[:tableCount] {
+		names = append(names, t.name)
+	}
+	for index, name := range names {
+		// The subqueries read only earlier tables, so that no policy is recursive.
+		conditions := []string{"id % 3 <> 0", "id > 3", "id IN (1, 2, 3, 5, 8, 13) AND current_user = '" + roleName + "'"}
+		for _, earlier := range names[min(1, index):index] {
+			conditions = append(conditions, "id IN (SELECT id FROM "+earlier+")", "NOT EXISTS (SELECT FROM "+earlier+" e WHERE e.id = "+name+".id)")
+		}
+		texts = append(texts, "ALTER TABLE "+name+" OWNER TO "+roleName+", ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY")
+		for number, mode := range split("PERMISSIVE; PERMISSIVE FOR SELECT; RESTRICTIVE FOR DELETE") {
+			texts = append(texts, fmt.Sprintf("CREATE POLICY p%d ON %s AS %s TO %s USING (%s)", number, name, mode, roleName, pick(g.shape, conditions)))
+		}
+		texts = append(texts, "CREATE POLICY insertion ON "+name+" FOR INSERT WITH CHECK (true)")
+	}
+	return makeWrites(append(texts, "SET ROLE "+roleName))
 }

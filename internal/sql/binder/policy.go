@@ -33,10 +33,13 @@ func (b *Binder) bindPolicies(use *relationUse, columns []plan.ColumnID, command
 	}
 	var permissive []*plan.Expr
 	checks := make([]plan.PolicyCheck, 1)
-	for _, policy := range b.Options.Catalog.ListPolicies(use.roleOID, use.table, command) {
+	policies := b.Options.Catalog.ListPolicies(use.roleOID, use.table, command)
+	// As PostgreSQL folds TRUE OR x, the other permissive policies then need no privilege.
+	isOpen := slices.ContainsFunc(policies, func(policy *catalog.Policy) bool { return !policy.Restrictive && getClause(policy) == "true" })
+	for _, policy := range policies {
 		if text := getClause(policy); text != "" && policy.Restrictive {
 			checks = append(checks, plan.PolicyCheck{PolicyName: policy.Name, Condition: b.bindPolicy(use, columns, policy, text)})
-		} else if text != "" {
+		} else if text != "" && (!isOpen || text == "true") {
 			permissive = append(permissive, b.bindPolicy(use, columns, policy, text))
 		}
 	}

@@ -124,7 +124,8 @@ func (e *executor) transferObject(object catalog.Object, role *catalog.Role) err
 	err := e.checkCanSetRole(role)
 	if schema := e.Catalog.GetSchema(object.GetHeader().SchemaOID); schema == nil {
 		err = cmp.Or(err, e.checkDatabasePrivilege(catalog.PrivilegeCreate))
-	} else if schema.OID != catalog.TemporarySchemaOID {
+	} else if schema.OID != catalog.TemporarySchemaOID && e.Access.RoleOID != catalog.UserRoleOID {
+		// A dump sets owners before it grants anything, and no superuser can load it.
 		err = cmp.Or(err, e.Catalog.CheckPrivilege(role.OID, schema, catalog.PrivilegeCreate))
 	}
 	objects := []catalog.Object{object}

@@ -49,7 +49,7 @@ func (s *scan) listClasses() {
 	for table := range s.iterateTables() {
 		kind, persistence := getRelationKind(table), choose(catalog.IsTemporary(table.OID), 't', choose(table.Unlogged, 'u', 'p'))
 		if class, ok := s.addClass(table.Header, kind); ok {
-			class.set("reltype", choose(table.Kind == catalog.KindSystem, 0, table.RowType.OID), "relam", choose(kind == 'v', 0, heapMethodOID),
+			class.set("reltype", getRowTypeOID(table), "relam", choose(kind == 'v', 0, heapMethodOID),
 				"relhasindex", table.HasIndexes(), "relpersistence", persistence,
 				"relnatts", table.LastColumnID, "relchecks", len(table.Checks), "relhasrules", table.Query != "",
 				"relhastriggers", s.hasTriggers(table),

@@ -46,7 +46,26 @@ func getCollationOID(t *types.Type, name string) catalog.OID {
 	return catalog.FindCollation(cmp.Or(name, choose(cmp.Or(t.Element, t).Is(types.Name), "C", catalog.DefaultCollation)))
 }
 
+// firstSystemRowTypeOID starts a range that PostgreSQL 17 leaves unused.
+const firstSystemRowTypeOID = 7000
+
+// getRowTypeOID returns pg_class.reltype. The row type of a system relation is only listed, for tools that join pg_class and pg_type.
+func getRowTypeOID(table *catalog.Table) catalog.OID {
+	if table.Kind == catalog.KindSystem {
+		return firstSystemRowTypeOID + catalog.OID(slices.Index(catalog.ListSystemRelations(), table))
+	}
+	return table.RowType.OID
+}
+
 func (s *scan) listTypes() {
+	for index, relation := range catalog.ListSystemRelations() {
+		if oid := firstSystemRowTypeOID + catalog.OID(index); s.accepts("oid", oid) && s.accepts("typname", relation.Name) {
+			s.add("oid", oid, "typname", relation.Name, "typnamespace", relation.SchemaOID, "typowner", systemRoleOID, "typlen", -1,
+				"typtype", 'c', "typcategory", 'C', "typisdefined", true, "typdelim", ',', "typrelid", relation.OID, "typalign", 'd', "typstorage", 'x', "typtypmod", -1,
+				"typinput", findTypeFunction(types.AnyRecord, "in"), "typoutput", findTypeFunction(types.AnyRecord, "out"),
+				"typreceive", findTypeFunction(types.AnyRecord, "recv"), "typsend", findTypeFunction(types.AnyRecord, "send"))
+		}
+	}
 	for _, builtin := range types.ListBuiltins() {
 		s.addType(builtin, catalog.SystemSchemaOID)
 	}
