@@ -15,11 +15,15 @@ In a block, an insert with a serial ID took three round trips: the request for t
 ## Design
 
 The executor encodes the row once with a fixed 63-bit placeholder. Home allocates the value, replaces the placeholder's bytes, and takes the locks and checks the conditions unless that needs a wait.
-The statement then runs unchanged, and skips its second request only if every real lock and condition equals a granted one. So a descending key, user data that equals the placeholder, or a violation only costs that request.
+The statement then runs unchanged, and skips its second request only if every real lock and condition equals a granted one. So user data that equals the placeholder, or a violation, only costs that request.
 Storage needs no knowledge of tables.
 
 The first version saved one round trip of the two. The leader still confirmed the reply itself, because a request that a voter confirms in parallel is repeated when that voter is slow, and an allocation would then skip a value.
 A seed script that counts on consecutive IDs would notice. Each such request now has a serial number, and home repeats its last answer.
+
+The guess that a wrong template costs nothing else was wrong: its locks last until the block ends. An independent tester (a model) found two regressions from that.
+An `ON CONFLICT` that inserted nothing kept its row's parent from being deleted, without a bound, so it now has no template. A descending key kept the placeholder,
+which gave `55P03` to blocks that read the IDs above the new one, so home now replaces that encoding too.
 
 A check of conditions also skips its confirmation if an earlier request of the statement has had one.
 

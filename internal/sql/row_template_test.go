@@ -6,6 +6,7 @@ import (
 	"math"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -88,4 +89,22 @@ func TestUnconfirmedInsertSkipsNoSequenceValue(t *testing.T) {
 	for index := range 100 {
 		require.Equal(t, fmt.Sprint(index+1), connection.Run("INSERT INTO note (post_id) VALUES (1) RETURNING id"))
 	}
+}
+
+func TestInsertWithASequenceLocksNoKeyThatItDoesNotWrite(t *testing.T) {
+	forEachLayout(t, noteSchema+"; INSERT INTO note (post_id, slug) VALUES (1, 'taken')", func(t *testing.T, block, other *sqltest.Connection) {
+		other.Run("CREATE TABLE event (id serial PRIMARY KEY, kind int); CREATE INDEX ON event (kind, id DESC); SET lock_timeout = 50")
+		for insert, statement := range map[string]string{
+			"INSERT INTO note (post_id, slug) VALUES (2, 'taken') ON CONFLICT DO NOTHING":                        "DELETE FROM post WHERE id = 2",
+			"INSERT INTO note (post_id, slug) VALUES (2, 'taken') ON CONFLICT (slug) DO UPDATE SET token = NULL": "DELETE FROM post WHERE id = 2",
+			"INSERT INTO event (kind) VALUES (1)":                                                                "DELETE FROM event WHERE kind = 1 AND id > 100",
+		} {
+			block.Run("BEGIN")
+			block.Run(insert)
+			other.Run("BEGIN")
+			assert.Empty(t, other.TryRun(statement), insert)
+			other.Run("ROLLBACK")
+			block.Run("ROLLBACK")
+		}
+	})
 }

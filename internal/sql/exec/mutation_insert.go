@@ -19,6 +19,8 @@ type insertBatch struct {
 	values          []types.Datum // The rows, concatenated.
 	width, rowCount int
 	isLast          bool
+	// maySkipRows is set for ON CONFLICT. A row template would lock the keys of a row that is never written.
+	maySkipRows bool
 }
 
 func (b *insertBatch) getRow(ordinal int) []types.Datum {
@@ -45,7 +47,7 @@ func (b *insertBatch) fill(writer *tableWriter, defaultPositions []int, isSingle
 		size += types.DatumSize + types.GetRowMemorySize(row)
 	}
 	templatePosition := -1
-	if b.rowCount == 1 && b.isLast {
+	if b.rowCount == 1 && b.isLast && !b.maySkipRows {
 		templatePosition = writer.findTemplatePosition(defaultPositions)
 	}
 	for _, position := range defaultPositions {
@@ -89,7 +91,7 @@ func (e *execution) buildInsert(node *plan.Insert) operator {
 	o.readRow, o.events = o.readInputRow, []triggerEvent{{event: catalog.TriggerOnInsert}}
 	e.addCloser(o.batch.reset)
 	if node.Conflict != nil {
-		o.conflicts = newConflictResolver(&o.mutationOperator, node.Conflict)
+		o.conflicts, o.batch.maySkipRows = newConflictResolver(&o.mutationOperator, node.Conflict), true
 	}
 	return o
 }
