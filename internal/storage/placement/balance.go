@@ -152,7 +152,15 @@ func (p *planner) planReplicaMove(led *ledRange) *action {
 	}
 	sources = subtractNodes(sources, p.listRequiredNodes(led))
 	if p.isHot(led) {
+		// Unless the leadership follows, two followers would replace each other without end.
+		canLead := func(nodeID kv.NodeID) bool { return p.isWorthMoving(led, reasonLoad, p.localID, nodeID) }
+		if p.findCellLeader(led) != 0 && !p.isOverloaded() || slices.ContainsFunc(sources, canLead) {
+			return nil
+		}
 		why, compare = reasonLoad, p.compareScores
+	} else if p.locateRange(led).isWholeDatabase && p.isUnpinned(led) {
+		// The merge of this cooling database would copy it back to its cell.
+		return nil
 	}
 	return p.chooseReplicaMove(led, sources, why, compare)
 }

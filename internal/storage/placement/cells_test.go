@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -91,4 +92,25 @@ func TestLayoutWithoutCellsGainsThem(t *testing.T) {
 	m.config.PrimaryRUPerSecond, m.schedule, m.addedReplicaCount = DefaultConfig.PrimaryRUPerSecond, layoutSchedule{}, 0
 	m.layout = &layout{Version: 1, Groups: m.layout.Groups, SlotCount: m.layout.SlotCount, Runs: []slotRun{{}}}
 	require.Less(t, m.requireGrouped("upgrade"), 0.5)
+}
+
+func TestHotPackedRangesAndCoolingDatabasesAreNotCopied(t *testing.T) {
+	m := newModel(t, Config{MergeDelay: 1000 * time.Hour}, "a", "b", "c", "d", "e", "f")
+	m.addIdleDatabases(200)
+	m.runUntilStable()
+	votersByPrefix := map[string][]kv.NodeID{}
+	for index := range 30 {
+		prefix := m.setLoad(fmt.Sprint("loaded", index), 20_000)
+		m.runUntilStable()
+		m.setLoad(fmt.Sprint("loaded", index), 0)
+		if descriptor := m.findRange(prefix).descriptor; keys.GetEnclosingDatabase(descriptor.Span) != nil {
+			votersByPrefix[string(prefix)] = listVoters(descriptor)
+		}
+	}
+	require.NotEmpty(t, votersByPrefix)
+	require.Less(t, len(votersByPrefix), 30, "a database that is alone in its range stays in its cell")
+	m.runUntilStable()
+	for prefix, expected := range votersByPrefix {
+		require.ElementsMatch(t, expected, listVoters(m.findRange([]byte(prefix)).descriptor))
+	}
 }
