@@ -50,3 +50,17 @@ baltradb testbed --storage-nodes 6 --query-nodes 2 --network-threads 1 baltradb 
 other nodes. Nothing was measured at 0.4 ms. Request pacing was not built, and no batching mechanism was removed, because these figures do not show that one is redundant.
 
 Steering by key also puts a viral database on the same query node as its range's neighbors, until that node is busy. `--steer` does not imitate that last step.
+
+Through HAProxy 2.6 (`--balancer`, without TLS), the balancer used 58, 61 and 61 µs per operation of that mix, including logins and statement preparation.
+
+## Groups of three or of five
+
+15 storage and two query nodes on the same four cores, steered, in two alternating runs. The noisy test had 3,000 viral writes/s. The failover killed the leader of the busiest database,
+which may not be a primary, at 5,000 operations/s. No query of the mix or of a neighbor failed.
+
+| Groups | Noisy: first query p99, ms | Viral p99 | CPU µs | Failover: app mix p99 of the worst second | Maximum |
+| --- | --- | --- | --- | --- | --- |
+| Five, with two primaries | 33, 32 | 42, 43 | 629, 635 | 99, 81 | 520, 514 |
+| Three, with one (`--spare-nodes=-1`) | 18, 23 | 36, 33 | 561, 534 | 42, 43 | 465, 477 |
+
+Groups of three were better in both runs. They are not the default yet, because the model's repair tests and the fault tests have not run with them, and the load was far below the fleet's.

@@ -5,9 +5,13 @@ import (
 	"errors"
 	"hash/crc32"
 	"math/rand/v2"
+	"net/http"
+	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
 )
+
+const maxMapAttemptCount, mapRetryDelay = 60, 250 * time.Millisecond
 
 // Steering chooses the query node of a connection. The zero value takes all in turn.
 type Steering struct {
@@ -20,7 +24,14 @@ type Steering struct {
 func (c *Cluster) SetSteering(ctx context.Context, steering Steering) (err error) {
 	c.steering = steering
 	if steering.Steer || steering.Balancer != "" {
-		c.affinityMap, err = c.Admin.GetAffinityMap(ctx)
+		// A cluster that has just started lacks its layout, or some of its query nodes.
+		for range maxMapAttemptCount {
+			c.affinityMap, err = c.Admin.GetAffinityMap(ctx)
+			if len(c.affinityMap.QueryNodes) >= len(c.configs) || err != nil && !adminapi.HasStatus(err, http.StatusServiceUnavailable) {
+				break
+			}
+			time.Sleep(mapRetryDelay)
+		}
 	}
 	if err == nil && steering.Balancer != "" && c.affinityMap.FirstPort == 0 {
 		return errors.New("--balancer needs query nodes with --affinity-ports")
