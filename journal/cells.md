@@ -64,3 +64,6 @@ which may not be a primary, at 5,000 operations/s. No query of the mix or of a n
 | Three, with one (`--spare-nodes=-1`) | 18, 23 | 36, 33 | 561, 534 | 42, 43 | 465, 477 |
 
 Groups of three were better in both runs. They are not the default yet, because the model's repair tests and the fault tests have not run with them, and the load was far below the fleet's.
+
+The four-core figures of this entry were measured while a packed range above the hot load kept moving a follower for a leadership that never followed.
+A group of three has no node to move to, so that defect may have biased the comparison in its favor.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/keys"
 )
 
