@@ -9,6 +9,8 @@ At the inherited prices, five keys on three replicas and a proposal cost 80 µs.
 
 ## Changes
 
+The first two were [removed again](#rounds-and-the-third-replica-were-removed).
+
 - **Rounds.** From three commands per commit delay on, a node holds small one-phase commits until its last round is committed, for at most 10 ms or 16 commands. A commit that wakes a lock waiter is never held.
 - **The third replica** gets committed appends at the next tick, in place of after 20 ms. That also removes a timer. A range operation sends them at once.
 - **No outcome key.** A commit's ID ends the key of its change, if at most 512 changes lie between its snapshot and it. Only a resend searches those. Any other commit keeps its key, and prices are unchanged.
@@ -28,6 +30,22 @@ There was time for two runs of each, not three.
 | **And rounds as described** | 114, 119 | 0.14, 0.14 | 9.9, 9.7 | 246, 260 |
 
 The gain over all nodes is within the noise. The outcome key was not timed by itself. Rounds of every command cost 3 ms, so the threshold was raised and the exemptions were added.
+
+## Rounds and the third replica were removed
+
+Commit cdff1a17 has both. An independent review found that each breaks a latency bound, in the storage simulation's virtual time:
+
+| Test | Bound | With cdff1a17 | Without |
+| --- | --- | --- | --- |
+| `TestLeaderSharesSyncsWhileItWaitsForFollowers`: a commit at 1,000 commands/s takes one round trip | 5.4 ms | 8.3 ms at the first violation | Passes |
+| `TestBusyRangeCommitsPromptlyWhenEitherFollowerStalls`: the slowest commit at 5,000 commands/s when a follower stalls | 10 ms | 39.6 ms | 2.6 ms |
+
+- A held commit waits for the previous round trip and then for its own. A round belongs to the node, so one busy database imposes that wait on its neighbors in every range.
+  The first test passed only because the simulation's commands, unlike real commits, were exempt from rounds. With the exemption removed, no other test of that package failed.
+- Raft sends a follower at most 256 unacknowledged appends. Above 2,560 entries/s, the held ones fill that window before the tick. Raft then produces no further append for the third replica,
+  so the commit timeout has none to release, and a stall of the other follower lasts until the tick. A release at half of the window should avoid that. It was not built, because the change had no measured gain in CPU time by itself.
+
+Rounds had saved about 5% of storage's CPU time, which was within the noise over all nodes. That does not justify a round trip in the neighbors' p99.
 
 ## Not kept
 

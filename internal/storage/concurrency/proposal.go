@@ -187,7 +187,6 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 	}
 	rangeLeader.proposeLocked(&replica.Command{
 		Batch: a.writer.CopyBatch(), Summary: usage, SizeDelta: pending.sizeDelta, DatabaseCountDelta: pending.databaseCountDelta,
-		MayWait: (pending.isOnePhase || a.request.GetType() == message.TypeAdvanceBackup) && len(a.granted) == 0,
 	}, version, pending.finish)
 	return errHandedOver
 }

@@ -66,8 +66,6 @@ type Command struct {
 	State []byte
 	// SizeDelta and DatabaseCountDelta adjust the range's statistics.
 	SizeDelta, DatabaseCountDelta int64
-	// MayWait lets a busy node hold the command until its earlier ones are committed, so that several share a log write.
-	MayWait bool
 }
 
 // Outcome is the result of a proposal.

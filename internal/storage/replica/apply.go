@@ -46,7 +46,6 @@ type applier struct {
 	minBulkBytes int
 
 	lastCommitTick int
-	round          proposalRound
 
 	// tasks, entryBatch and the buffers are scratch space.
 	tasks                     []applyTask

@@ -60,9 +60,8 @@ func (l *leadership) Propose(command *Command, done func(Outcome)) {
 		inbox.proposers = append(inbox.proposers, l)
 	}
 	l.submitted = append(l.submitted, proposal{command: command, done: done})
-	inbox.countCommandLocked(command)
 	switch {
-	case inbox.holdsCommandsLocked() && !l.store.isHalted.Load():
+	case inbox.isLogWriting && !l.store.isHalted.Load():
 		inbox.mutex.Unlock()
 	case inbox.isLoopRunning || len(command.Batch) > maxSmallCommandBytes:
 		l.store.wakeLoopAndUnlock()
@@ -75,11 +74,11 @@ func (l *leadership) Propose(command *Command, done func(Outcome)) {
 	}
 }
 
-// proposeSubmitted runs the loop for the submitted commands, unless an iteration has taken them or will take them.
+// proposeSubmitted runs the loop for the submitted commands, unless an iteration has taken them or a log write holds them.
 func (s *Store) proposeSubmitted() {
 	s.inbox.mutex.Lock()
 	s.inbox.isProposalTaskQueued = false
-	if len(s.inbox.proposers) == 0 || s.inbox.holdsCommandsLocked() && !s.isHalted.Load() {
+	if len(s.inbox.proposers) == 0 || s.inbox.isLogWriting && !s.isHalted.Load() {
 		s.inbox.mutex.Unlock()
 		return
 	}
@@ -125,8 +124,6 @@ func (s *Store) proposeCommands(r *replica) {
 		}
 		l.entrySizes = append(l.entrySizes, count)
 		l.proposedCount += count
-		s.applier.round.leadership = l
-		s.applier.round.commandCount += count
 	}
 }
 

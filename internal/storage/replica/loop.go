@@ -39,9 +39,6 @@ type inbox struct {
 	// isLogWriting means that a log write will end and run the loop. Commands wait for that: their leader cannot apply
 	// them before its next write anyway, and so they share one entry per range and one message per peer.
 	isLogWriting bool
-	// isRoundOpen means that finishRound will run. submittedCount and hasDueCommands describe the commands of proposers.
-	isRoundOpen, hasDueCommands bool
-	submittedCount              int
 	// isProposalTaskQueued means that proposeSubmitted will run.
 	isProposalTaskQueued bool
 	// missedTickCount is the number of timer periods since the loop last took a tick.
@@ -197,9 +194,8 @@ func (s *Store) takeEvents() bool {
 		return false
 	}
 	s.events, s.inbox.events, s.inbox.hasEvents = s.inbox.events, empty, false
-	s.events.proposers, s.inbox.proposers = s.inbox.proposers, s.events.proposers
-	if !s.inbox.holdsCommandsLocked() || s.events.hasTick || s.isHalted.Load() {
-		s.takeProposersLocked()
+	if s.inbox.isLogWriting && !s.events.hasTick && !s.isHalted.Load() {
+		s.events.proposers, s.inbox.proposers = s.inbox.proposers, s.events.proposers
 	}
 	if s.events.hasTick {
 		s.inbox.missedTickCount = 0
@@ -212,16 +208,6 @@ func (s *Store) drainGroups() {
 	if s.isHalted.Load() {
 		return
 	}
-	s.handleDirtyReplicas()
-	s.finishRound()
-	s.handleDirtyReplicas()
-	s.startRound()
-	s.updateBacklog()
-	s.sendBatches()
-	s.startLogWrite()
-}
-
-func (s *Store) handleDirtyReplicas() {
 	// Handling one replica may append others.
 	for index := 0; index < len(s.dirty); index++ {
 		r := s.dirty[index]
@@ -238,6 +224,9 @@ func (s *Store) handleDirtyReplicas() {
 	}
 	clear(s.dirty)
 	s.dirty = s.dirty[:0]
+	s.updateBacklog()
+	s.sendBatches()
+	s.startLogWrite()
 }
 
 func (s *Store) markDirty(r *replica) {

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -12,12 +11,13 @@ import (
 )
 
 // A follower that no commit waits for is a non-quorum follower. Its appends are held back, which saves it most of its syncs.
-//
-// An append is held until the other followers have committed it, but no longer than they usually take, within these bounds. That is
-// the delay of a commit when one of them is slow. A committed append is held until the next tick.
-const minCommitTimeout, maxCommitTimeout = 2 * time.Millisecond, 50 * time.Millisecond
-
-const noDeadline = time.Duration(math.MaxInt64)
+const (
+	// An append is held until the other followers have committed it, but no longer than they usually take, within these
+	// bounds. That is the delay of a commit when one of them is slow.
+	minCommitTimeout, maxCommitTimeout = 2 * time.Millisecond, 50 * time.Millisecond
+	// maxNonQuorumDelay bounds how long a committed append is held.
+	maxNonQuorumDelay = 20 * time.Millisecond
+)
 
 // heldAppend is an append to a non-quorum follower that may not be committed yet.
 type heldAppend struct {
@@ -29,17 +29,12 @@ type heldAppend struct {
 // getDeadline returns the time at which an outbox with only non-quorum appends is due.
 func (s *Store) getDeadline(o *outbox) time.Duration {
 	o.held = slices.DeleteFunc(o.held, func(held heldAppend) bool { return held.leader.log.GetHardState().Commit >= held.lastIndex })
-	if len(o.held) == 0 {
-		return noDeadline
+	timeout := s.peers.commitDelay.GetTimeout(minCommitTimeout, maxCommitTimeout)
+	deadline := o.openedAt + max(maxNonQuorumDelay, timeout)
+	if len(o.held) > 0 {
+		return min(o.held[0].heldAt+timeout, deadline)
 	}
-	return o.held[0].heldAt + s.peers.commitDelay.GetTimeout(minCommitTimeout, maxCommitTimeout)
-}
-
-// releaseHeldAppends makes the next sendBatches send everything.
-func (s *Store) releaseHeldAppends() {
-	for _, to := range s.peers.unsent {
-		to.urgency = max(to.urgency, appendUrgency)
-	}
+	return deadline
 }
 
 // commitSample is the one entry of a leader whose commit is being timed.
@@ -69,9 +64,6 @@ func (s *Store) runLoopAt(deadline, now time.Duration) {
 		peers.timer.Stop()
 	}
 	peers.timerDeadline = deadline
-	if deadline == noDeadline {
-		return
-	}
 	peers.timer = s.config.Clock.AfterFunc(deadline-now, func() {
 		s.inbox.mutex.Lock()
 		s.runLoopInlineAndUnlock()

@@ -31,7 +31,6 @@ func (s *Store) startOperation(rangeID kv.RangeID, done func(error), advance fun
 // runOperation starts an operation on an idle leader.
 func (s *Store) runOperation(r *replica, started *operation) {
 	r.operation = started
-	s.releaseHeldAppends()
 	s.activateReplica(r)
 	s.advanceOperation(r)
 }

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"math"
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/baltra/baltradb/internal/codec"
@@ -29,7 +32,9 @@ type outbox struct {
 	records []byte
 	// urgency is the highest among the records.
 	urgency urgency
-	held    []heldAppend
+	// openedAt is the time of the first record.
+	openedAt time.Duration
+	held     []heldAppend
 	// isListed means that peerTable.unsent holds the peer.
 	isListed bool
 }
@@ -45,7 +50,7 @@ func (s *Store) openOutbox(nodeID kv.NodeID, recordUrgency urgency) *outbox {
 		s.peers.unsent = append(s.peers.unsent, to)
 	}
 	if len(to.records) == 0 {
-		to.records = append(to.records, make([]byte, maxBatchHeaderLength)...)
+		to.records, to.openedAt = append(to.records, make([]byte, maxBatchHeaderLength)...), s.config.Clock.Now()
 	}
 	to.urgency = max(to.urgency, recordUrgency)
 	return &to.outbox
@@ -78,14 +83,13 @@ func (s *Store) sendRaftMessage(r *replica, kind byte, message *raftpb.Message) 
 }
 
 func (s *Store) sendBatches() {
-	round := &s.applier.round
-	if len(s.peers.unsent) == 0 && round.leadership == nil {
+	if len(s.peers.unsent) == 0 {
 		return
 	}
-	now, waiting, earliestDeadline := s.config.Clock.Now(), s.peers.unsent[:0], noDeadline
+	now, waiting, earliestDeadline := s.config.Clock.Now(), s.peers.unsent[:0], time.Duration(math.MaxInt64)
 	for _, to := range s.peers.unsent {
 		deadline := now
-		if to.urgency == nonQuorumUrgency && !s.events.hasTick {
+		if to.urgency == nonQuorumUrgency {
 			deadline = s.getDeadline(&to.outbox)
 		}
 		if to.isListed = deadline > now; to.isListed {
@@ -95,10 +99,9 @@ func (s *Store) sendBatches() {
 		}
 	}
 	s.peers.unsent = waiting
-	if round.leadership != nil {
-		earliestDeadline = min(earliestDeadline, round.deadline)
+	if len(waiting) > 0 {
+		s.runLoopAt(earliestDeadline, now)
 	}
-	s.runLoopAt(earliestDeadline, now)
 }
 
 func (s *Store) sendBatch(to *peer) {

@@ -20,7 +20,6 @@ var historyFloorKey = []byte("cfloor")
 // counterCluster runs the least application that can check the contract of replica.Leadership. A counter is one
 // database. An increment reads the counter on the leader and writes the next value, as evaluated commands do.
 type counterCluster struct {
-	commandsMayWait bool
 	*cluster
 	counters [counterCount]counterHistory
 	// leaderships holds every leadership that has started, on any node, in order.
@@ -169,7 +168,7 @@ func (c *counterCluster) increment(l *counterLeadership, index int, done func(re
 	value, writeID := max(l.proposedValues[index], l.node.readCounter(index))+1, history.lastWriteID
 	l.proposedValues[index] = value
 	l.writeCount++
-	command := &replica.Command{State: binary.AppendUvarint(nil, l.writeCount), SizeDelta: 1, MayWait: c.commandsMayWait}
+	command := &replica.Command{State: binary.AppendUvarint(nil, l.writeCount), SizeDelta: 1}
 	var batch pebble.Batch
 	require.NoError(c.t, batch.Set(keys.DataSpace.AppendKey(nil, makeCounterKey(index)), binary.AppendUvarint(nil, value), nil))
 	require.NoError(c.t, batch.Set(makeWriteKey(index, value), binary.AppendUvarint(nil, writeID), nil))
