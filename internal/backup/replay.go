@@ -213,7 +213,7 @@ func (r *replay) readWrites(span *keys.Span) (written []keyWrites, err error) {
 		} else {
 			*last = keyWrites{key: record.GetKey(), value: record.GetValue(), hasValue: true}
 		}
-		size += len(record)
+		size += len(record.GetKey()) + len(record.GetValue())
 		return true, nil
 	})
 	span.Start = next
