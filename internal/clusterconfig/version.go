@@ -14,6 +14,8 @@ const (
 	BaseVersion Version = 4
 	// TaggedHeaderVersion stores database headers as tagged records.
 	TaggedHeaderVersion Version = 5
+	// CompactChangeVersion adds deltas and commit IDs to the change log, and shifts to a record's undo.
+	CompactChangeVersion Version = 5
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion = TaggedHeaderVersion
 )

@@ -26,7 +26,7 @@ const (
 )
 
 // Append appends the delta from base to target. It appends nothing if that would exceed maxSize.
-func Append(buffer, base, target []byte, maxSize int) []byte {
+func Append(buffer, base, target []byte, maxSize int, allowsShifts bool) []byte {
 	suffixLength := countCommonSuffix(base, target)
 	base, target = base[:len(base)-suffixLength], target[:len(target)-suffixLength]
 	edits, shift := make([]byte, 0, 128), 0
@@ -40,7 +40,7 @@ func Append(buffer, base, target []byte, maxSize int) []byte {
 			end++
 			if length := end - start; len(edits)+length > maxSize {
 				return buffer
-			} else if length >= anchorLength && length&(length-1) == 0 {
+			} else if allowsShifts && length >= anchorLength && length&(length-1) == 0 {
 				shift = findShift(base, target, end, shift)
 			}
 		}
@@ -113,7 +113,7 @@ func AppendTarget(buffer, base []byte, decoder *codec.Decoder) ([]byte, error) {
 
 // MakeChecked returns a delta that ends with a hash of target, or nil if the result of Append would exceed maxSize.
 func MakeChecked(base, target []byte, maxSize int) []byte {
-	encoded := Append(make([]byte, 0, 64), base, target, maxSize)
+	encoded := Append(make([]byte, 0, 64), base, target, maxSize, true)
 	if len(encoded) == 0 {
 		return nil
 	}

@@ -167,6 +167,9 @@ func (a *attempt) commit(commit *message.Commit) error {
 
 // makeLoggedDeltas returns those fields of a proposal, after loadRecords.
 func (a *attempt) makeLoggedDeltas(mutations []message.Mutation) (deltas [][]byte, omittedSize int) {
+	if !a.writer.UsesCompactFormat {
+		return nil, 0
+	}
 	for index := range mutations {
 		value := mutations[index].Value
 		if delta := mvcc.MakeLoggedDelta(value, &a.records[index]); delta != nil && mutations[index].IsWrite {
@@ -209,7 +212,7 @@ func (a *attempt) getSizeDelta(mutations []message.Mutation) (sizeDelta int64) {
 // writeDecisionLocked writes what every commit keeps at home: its outcome, its schema change and its dropped spans.
 func (a *attempt) writeDecisionLocked(pending *proposal, decision *message.Decision, version kv.Version) {
 	request := &a.request
-	if pending.isOnePhase && a.canLogOutcomeLocked() {
+	if pending.isOnePhase && a.writer.UsesCompactFormat && a.canLogOutcomeLocked() {
 		pending.loggedCommitID = request.CommitID
 	} else {
 		a.writer.SetOutcome(a.tenant.prefix, request.CommitID, version, true)

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -279,6 +280,7 @@ func (a *attempt) selectIncarnation(incarnation kv.Version) {
 	a.bounds = keys.MakeRelativeSpan(a.view.leader.span, a.dataPrefix)
 	a.reader.Reset(a.server.history, a.view, a.view.leader.getCache(), a.dataPrefix)
 	a.writer.Reset(a.dataPrefix)
+	a.writer.UsesCompactFormat = a.server.config.Settings.IsActive(clusterconfig.CompactChangeVersion)
 	a.reader.Pacer = a.pacer
 }
 

@@ -27,9 +27,9 @@ func getMaxUndoSize(valueSize int) int {
 
 // appendUndo appends the Undo of a record that replaces previous by value at version. It appends nothing if that would
 // exceed getMaxUndoSize.
-func appendUndo(buffer, value []byte, version kv.Version, previous *Record) []byte {
+func appendUndo(buffer, value []byte, version kv.Version, previous *Record, allowsShifts bool) []byte {
 	header := codec.AppendUint(buffer, version-previous.Version)
-	step := delta.Append(header, value, previous.Value, getMaxUndoSize(len(value))-len(previous.Undo)-(len(header)-len(buffer)))
+	step := delta.Append(header, value, previous.Value, getMaxUndoSize(len(value))-len(previous.Undo)-(len(header)-len(buffer)), allowsShifts)
 	if len(step) == len(header) {
 		return buffer
 	}
@@ -40,7 +40,7 @@ func appendUndo(buffer, value []byte, version kv.Version, previous *Record) []by
 // history. So a key's consecutive deltas are no more than the steps of one Undo.
 func MakeLoggedDelta(value []byte, previous *Record) []byte {
 	if len(value) < invariants.VaryValue("minWideValueSize", minWideValueSize, 1) || !previous.Exists() ||
-		len(appendUndo(make([]byte, 0, 2*maxUndoSize), value, previous.Version+MaxVersion, previous)) == 0 {
+		len(appendUndo(make([]byte, 0, 2*maxUndoSize), value, previous.Version+MaxVersion, previous, true)) == 0 {
 		return nil
 	}
 	return delta.MakeChecked(previous.Value, value, max(smallUndoSize, min(len(value)/4, 16<<10)))

@@ -23,7 +23,7 @@ func TestInlineUndoRestoresEveryCoveredVersion(t *testing.T) {
 				value = slices.Replace(value, start, end, rapid.SliceOfN(smallByte, 1, 4).Draw(t, "replacement")...)
 			}
 			version := record.Version + kv.Version(rapid.IntRange(1, 1000).Draw(t, "versionStep"))
-			encoded := (&Record{Version: version, Value: value, Undo: appendUndo(nil, value, version, &record)}).append(nil)
+			encoded := (&Record{Version: version, Value: value, Undo: appendUndo(nil, value, version, &record, true)}).append(nil)
 			require.NoError(t, record.decode(encoded))
 			require.LessOrEqual(t, len(record.Undo), getMaxUndoSize(len(record.Value)))
 			if len(record.Undo) == 0 {
@@ -48,5 +48,18 @@ func TestInlineUndoOfDistantChangesIsSmall(t *testing.T) {
 	previous := Record{Version: 1, Value: make([]byte, 4000)}
 	value := slices.Clone(previous.Value)
 	value[10], value[3000] = 1, 1
-	require.Len(t, appendUndo(nil, value, 2, &previous), 11)
+	require.Len(t, appendUndo(nil, value, 2, &previous, true), 11)
+}
+
+func TestUndoHasShiftsOnlyInTheCompactFormat(t *testing.T) {
+	var body []byte
+	for index := range 200 {
+		body = append(body, byte(index))
+	}
+	previous := Record{Version: 1, Value: slices.Concat([]byte("draft"), body, []byte("1"))}
+	for _, usesCompactFormat := range []bool{false, true} {
+		writer := Writer{UsesCompactFormat: usesCompactFormat}
+		undo := writer.Commit([]byte("key"), slices.Concat([]byte("published"), body, []byte("2")), 2, &previous)
+		require.Equal(t, usesCompactFormat, len(undo) > 0)
+	}
 }

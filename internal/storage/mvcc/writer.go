@@ -23,6 +23,8 @@ const minLargeValueSize = 128 << 10
 type Writer struct {
 	// Cost is the work of replicating and storing the batch.
 	Cost admission.Cost
+	// UsesCompactFormat means that clusterconfig.CompactChangeVersion is active.
+	UsesCompactFormat bool
 
 	dataPrefix []byte
 	// historyBatch follows batch, so that the memtable receives each space's keys as one ascending sequence.
@@ -83,7 +85,7 @@ func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record)
 		if cap(w.undoSpace) < 2*getMaxUndoSize(len(value)) {
 			w.undoSpace = make([]byte, 0, undoSpaceSize)
 		}
-		undo = appendUndo(w.undoSpace, value, version, previous)
+		undo = appendUndo(w.undoSpace, value, version, previous, w.UsesCompactFormat)
 		w.undoSpace = undo[len(undo):]
 	}
 	w.SetRecord(key, &Record{Version: version, Value: value, Undo: undo})
