@@ -78,6 +78,16 @@ The receiver of table files wrote 2,620 MiB for 833 MiB of tables within 30 s, a
 | Scrubbing, history, size statistics | They work by table, by epoch and by increments, so the range's size does not matter (from the code). |
 | Deletion, exports | They work in bounded requests, in one sequence per database, as they did across ranges (from the code). A base image is still dropped if it outlasts its version, which a very large database may always do. |
 
+## Disks below 1 TB
+
+An independent test on loop devices found two defects of the fixed limit.
+
+- **No repair.** A compressible database of 513 MiB used 142 MiB of each 1 GiB disk. After a node's death, an empty node refused its replica for good, because twice its size was not free. 808e25a9 had split it, and repaired it.
+  The default limit is now an eighth of the disk, which is 128 GiB of 1 TiB, and a busy range stays within a quarter. That also bounds what merges move onto the home range's nodes, and the second copy of a follower that needs a snapshot.
+  A smaller factor in the offer would have fixed only the first of these three. A follower still does not check its free space before a snapshot.
+- **A second copy on the leader.** Nearly all tables of a bulk load have sequence numbers, and the leader kept every rewritten table until the snapshot's end. During a drain of a follower of 480 MiB, the leader's disk use rose from 712 to 1,175
+  of 1,400 MiB, and it refused small writes. It now removes the tables before the receiver's last resume point.
+
 ## Placement by bytes
 
 Heartbeats carry each node's bytes and its group's mean. A cool large range moves if the target then stays 10% below the source. Packed ranges still balance by count,

@@ -119,7 +119,7 @@ type placementFlags struct {
 	DegradedNodeTimeout time.Duration `default:"${degraded_node_timeout}" help:"Move a node's replicas away once it is slow, flapping or partly reachable for this long."`
 	MaxNodeReplicas     int           `default:"${max_node_replicas}" help:"Accept no further replica once this node holds this many."`
 
-	MaxIsolatedRangeBytes byteSize `placeholder:"SIZE" help:"Split a range inside a database above this size. Default: --max-range-bytes if that is given, or else ${max_isolated_bytes}."`
+	MaxIsolatedRangeBytes byteSize `placeholder:"SIZE" help:"Split a range inside a database above this size. Default: --max-range-bytes if that is given, or else an eighth of the disk, up to ${max_isolated_bytes}."`
 
 	MergeDelay     time.Duration `default:"${merge_delay}" help:"Merge ranges that stay small and cool for this long."`
 	HotRUPerSecond int64         `default:"${hot_ru_per_second}" name:"hot-ru-per-second" help:"Isolate a database that dominates its range above this load."`

@@ -34,7 +34,9 @@ type TableExport struct {
 	layers []int
 	// preparations is parallel to a prefix of tables.
 	preparations []*tablePreparation
-	isRemoved    atomic.Bool
+	// releasedCount is the number of tables whose files are removed.
+	releasedCount int
+	isRemoved     atomic.Bool
 }
 
 // Up to preparationConcurrency goroutines prepare the preparationLookahead tables after the one that is being read.
@@ -105,6 +107,16 @@ func (x *TableExport) RemoveFiles() error {
 		<-preparation.done
 	}
 	return x.engine.FS.RemoveAll(x.directory)
+}
+
+// ReleaseTables removes the files of the first count tables, which PrepareTable has returned and must not return again.
+func (x *TableExport) ReleaseTables(count int) (err error) {
+	for ; x.releasedCount < count; x.releasedCount++ {
+		for _, path := range slices.Compact([]string{x.getLinkPath(x.releasedCount), x.preparations[x.releasedCount].path}) {
+			err = errors.Join(err, x.engine.FS.Remove(path))
+		}
+	}
+	return err
 }
 
 // PrepareTable returns the path of an intact, ingestible file with the exported keys of one table.

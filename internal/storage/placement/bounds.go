@@ -2,6 +2,8 @@ package placement
 
 import (
 	"bytes"
+	"cmp"
+	"math"
 	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -44,6 +46,13 @@ func isPartOfDatabase(span keys.Span) bool {
 	return keys.IsInsideDatabase(span.Start) || keys.IsInsideDatabase(span.End)
 }
 
+// A snapshot needs free space for a whole range, so a range takes at most these parts of a disk by default, and while it is busy.
+const rangeDiskDivisor, busyRangeDiskDivisor = 8, 4
+
+func (c Config) getDiskShare(divisor int64) int64 {
+	return cmp.Or(c.diskBytes, math.MaxInt64) / divisor
+}
+
 func (c Config) getMaxBytes(span keys.Span) int64 {
 	if keys.GetEnclosingDatabase(span) != nil {
 		return c.MaxIsolatedRangeBytes
@@ -61,7 +70,7 @@ func (p *planner) getSizeFactor(led *ledRange) int64 {
 	span := led.descriptor.Span
 	isWholeDatabase := led.size.DatabaseCount == 1 && keys.GetEnclosingDatabase(span) != nil && !isPartOfDatabase(span)
 	if isWholeDatabase && (led.sampleCount < busySampleCount || p.now < led.busyUntil) {
-		return busySizeFactor
+		return min(busySizeFactor, max(1, p.config.getDiskShare(busyRangeDiskDivisor)/p.config.MaxIsolatedRangeBytes))
 	}
 	return 1
 }

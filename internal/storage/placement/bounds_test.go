@@ -59,3 +59,11 @@ func TestHomeRangeAbsorbsItsHotDatabase(t *testing.T) {
 	require.False(t, p.isMergeCandidate(led, home, rangeSize{Bytes: 120 << 30}))
 	require.False(t, p.isMergeCandidate(led, second, rangeSize{Bytes: 300 << 20}), "the merged range would move again")
 }
+
+func TestDiskCapacityLimitsARange(t *testing.T) {
+	p := &planner{config: Config{diskBytes: 80 << 30}.applyDefaults()}
+	require.EqualValues(t, 10<<30, p.config.MaxIsolatedRangeBytes)
+	database := keys.MakePrefixSpan(keys.MakeDatabasePrefix(nil, "large"))
+	require.EqualValues(t, 2, p.getSizeFactor(&ledRange{descriptor: &kv.RangeDescriptor{Span: database}, size: rangeSize{DatabaseCount: 1}, busyUntil: 1}))
+	require.EqualValues(t, 30<<30, Config{diskBytes: 80 << 30, MaxIsolatedRangeBytes: 30 << 30}.applyDefaults().MaxIsolatedRangeBytes)
+}

@@ -16,7 +16,8 @@ import (
 type Config struct {
 	// MaxRangeBytes and MaxRangeDatabases are the sizes above which a range splits between databases.
 	MaxRangeBytes, MaxRangeDatabases int64
-	// MaxIsolatedRangeBytes is the size above which a range splits inside a database. If MaxRangeBytes is set, that is its default.
+	// MaxIsolatedRangeBytes is the size above which a range splits inside a database. Its default is MaxRangeBytes if that is set,
+	// and is otherwise limited by the disk.
 	MaxIsolatedRangeBytes int64
 	// ReplicaCount is the number of voters per range, if there are enough nodes.
 	ReplicaCount int
@@ -41,6 +42,9 @@ type Config struct {
 	// by itself. A negative value means none: a node then has the fewest peers, but each repair and each second hot database needs
 	// another group. Use it only to compare group sizes; see journal/cells.md.
 	SpareNodeCount int
+
+	// diskBytes is the capacity of the node's disk, or zero if that is unknown.
+	diskBytes int64
 }
 
 // DefaultConfig holds the defaults.
@@ -97,7 +101,9 @@ func (c Config) applyDefaults() Config {
 		PrimaryRUPerSecond:  cmp.Or(c.PrimaryRUPerSecond, DefaultConfig.PrimaryRUPerSecond),
 		SpareNodeCount:      cmp.Or(c.SpareNodeCount, DefaultConfig.SpareNodeCount),
 
-		MaxIsolatedRangeBytes: cmp.Or(c.MaxIsolatedRangeBytes, c.MaxRangeBytes, DefaultConfig.MaxIsolatedRangeBytes),
+		MaxIsolatedRangeBytes: cmp.Or(c.MaxIsolatedRangeBytes, c.MaxRangeBytes,
+			min(DefaultConfig.MaxIsolatedRangeBytes, max(DefaultConfig.MaxRangeBytes, c.getDiskShare(rangeDiskDivisor)))),
+		diskBytes: c.diskBytes,
 	}
 }
 

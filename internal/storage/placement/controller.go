@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -95,6 +96,9 @@ type Controller struct {
 
 // NewController returns a controller that serves placement's procedures on mux.
 func NewController(config Config, node Node, mux *control.Mux) *Controller {
+	if usage, err := node.Engine.FS.GetDiskUsage(node.Engine.Directory); err == nil {
+		config.diskBytes = int64(min(usage.TotalBytes, math.MaxInt64))
+	}
 	config, now := config.applyDefaults(), clock.System.Now()
 	c := &Controller{
 		config: config, node: node, wakeUp: make(chan struct{}, 1), measuredAt: now,

@@ -56,6 +56,13 @@ type outgoingSnapshot struct {
 	lastAnswerTick       int
 }
 
+func (o *outgoingSnapshot) countSavedTables() int {
+	if o.offer.resumePoint == nil {
+		return 0
+	}
+	return len(o.offer.resumePoint.TableNames)
+}
+
 // isNeeded reports whether Raft or a quarantine still waits for the snapshot. The right side of a split often catches up without it.
 func (t snapshotTarget) isNeeded() bool {
 	r := t.leader
@@ -147,7 +154,8 @@ func (s *Store) handleSnapshotReply(payload *codec.Decoder) {
 	outgoing.lastAnswerTick = s.tickCount
 	switch {
 	case reply == snapshotContinue:
-		if point := readResumePoint(payload); point != nil {
+		// A late reply must not move the point back to tables that are released.
+		if point := readResumePoint(payload); point != nil && len(point.TableNames) > outgoing.countSavedTables() {
 			outgoing.offer.resumePoint = point
 		}
 		outgoing.stream.acknowledgeMessages(number, s.tickCount)

@@ -68,7 +68,7 @@ func (s *Store) advanceStream(outgoing *outgoingSnapshot) {
 	if outgoing.isReading || stream.isRead || stream.firstNumber == 0 || len(stream.messages) > stream.windowSize {
 		return
 	}
-	outgoing.isReading = true
+	outgoing.isReading, stream.reader.tables.savedCount = true, outgoing.countSavedTables()
 	var payload []byte
 	s.paceSnapshots(&s.snapshots.nextReadTime, func() {
 		s.readInBackground(func() (err error) {

@@ -37,6 +37,8 @@ type tableSource struct {
 type tableReader struct {
 	*tableSource
 	index, layer int
+	// savedCount is the number of tables of the last resumePoint, which no stream sends again.
+	savedCount int
 	// path is empty between files.
 	path   string
 	offset int64
@@ -65,7 +67,9 @@ func (r *tableReader) appendChunk(chunk []byte, source pebble.Reader, span keys.
 		}
 		r.isLinked = true
 	}
-	if r.index == r.tableCount {
+	if err := r.ReleaseTables(r.savedCount); err != nil {
+		return nil, false, err
+	} else if r.index == r.tableCount {
 		return append(chunk, 0, snapshotEnds), true, nil
 	} else if r.path == "" {
 		if r.path, r.layer, err = r.PrepareTable(r.index); err != nil {

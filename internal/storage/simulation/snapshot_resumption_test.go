@@ -161,3 +161,12 @@ func TestSnapshotReplacesTheKeysOfALargeRange(t *testing.T) {
 	c.waitUntil(20*time.Second, "the quarantine has ended", func() bool { return c.nodes[2].countQuarantinedReplicas() == 0 })
 	c.checkConvergence()
 }
+
+func TestSenderRemovesTheTablesThatTheReceiverHasSaved(t *testing.T) {
+	sender := startInterruptedSnapshot(t, tableChunkCount).nodes[0]
+	names, err := sender.memory.List("/snapshots/" + sender.listSnapshotDirectories()[0])
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	require.NotContains(t, names, "0.sst")
+	require.NotContains(t, names, "0-rewritten.sst")
+}
