@@ -41,4 +41,26 @@ Over 60 s, with [row templates](row-templates.md), the first two ran 1,989 and 1
 - `orm-read-write` misses the target of twice PostgreSQL's rate. Its pairs deadlock so often that 0.1% of failures allow only one or two blocks at a time, and PostgreSQL retries 87%.
 - The first version failed 5% of `orm-read-write-uniform`. A block that waited for a lock for 200 ms lost its slot, which raised the limit and hid its later failure. Such a block now adds no credit, and its failure counts.
 - A database that gets all of its clients at once needs about 26 block durations to reach their concurrency. That was a p99 of 0.7 to 1 s in runs of 6 s at a 3 ms round trip.
-- The limit covers the database, so one endpoint that keeps deadlocking slows the other blocks that read and write.
+
+## One deadlock must not serialize a database
+
+An independent tester (a model) ran 16 clients on disjoint rows, with 50 ms inside each block, and caused single deadlocks beside them. The limit fell to 1 or 2, and needed thousands of blocks to recover.
+Blocks per second in the three 5 s intervals after the deadlocks, from one run each on a busy machine, with the rate before them in parentheses:
+
+| Deadlocks | 808e25a9 | First version | Now |
+| --- | --- | --- | --- |
+| Three, on another table | 102, 89, 105 (104) | 16, 15, 17 (104) | 274, 267, 277 (264, under less load) |
+| One, of the same class | 22, 230, 288 (190) | 41, 41, 41 (216) | 204, 287, 287 (216) |
+
+- A class with 32 commits that has been in no failed deadlock is exempt from a lowered limit. A new class is not, so an app whose first statements all differ stays protected.
+- The first failure may be the only one, so the limit then grows by the factor e over 64 blocks. Only a second failure slows that to 2,048.
+
+The second rule costs an app that does keep deadlocking a few more failures, once per lock table. Failed blocks in the first 10 s with 64 clients, under `testbed` at 0.4 ms:
+
+| Version | `checkout` | `orm-read-write-uniform` |
+| --- | --- | --- |
+| First version | 5, 9, 5 | 5, 7, 5 |
+| The second failure only halves the limit (rejected) | 27, 23 | 14, 11 |
+| The second failure sets it by the observed frequency | 11, 3, 7 | 7, 16, 12 |
+
+Two failures of a class in a database with few overlapping blocks still leave that class at a limit of 1 for 2,048 queued blocks.

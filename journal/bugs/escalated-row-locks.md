@@ -18,9 +18,10 @@ The coordinator now records the indexes in which it has locked an existing row o
 do for a single absent key, so the wait ends after 5 s.
 
 **Second fix.** One existing row or write still made the lock stand for every row of its index. A block now keeps a 32-bit hash of each key that it has written, or locked and found.
-Home names up to 64 contested keys in its reply to a heartbeat, and the next heartbeat of the idle block says which of them it has used. The wait for any other ends after 5 s.
+Home names up to 16 KiB of contested keys in its reply to a heartbeat, and the next heartbeat of the idle block says which of them it has used. The wait for any other ends after 5 s.
 The answer decides only how a wait ends, and never whether a lock is granted, so a hash collision or an outdated answer cannot change a result.
+At first home named the same 64 keys in every reply, so an update of 100 other rows still waited without a bound. Each requested lock now keeps its answer, and the next reply names the remaining keys.
 
-**Limit.** The hashes take at most 1 MiB. Beyond those 262,144 keys, a span counts as before for every key that is not among them.
+**Limit.** The hashes take at most 1 MiB. Beyond those 262,144 keys, a span counts as before for every key that is not among them (expected failure: transactions/huge_block_blocks_unrelated_row).
 
-**Tests.** `TestWaitBehindASpanEndsOnlyForAnUnusedKey`, and in test/bugs/transactions: escalated_lock_blocks_unrelated_row, neighbor_locks_hide_free_rows, wait_for_bulk_update_ends_with_55P03, disjoint_absent_keys_wait and used_escalated_lock_keeps_waiters.
+**Tests.** `TestWaitBehindASpanEndsOnlyForAnUnusedKey`, `TestWaitBehindASpanEndsForManyUnusedKeys`, and in test/bugs/transactions: escalated_lock_blocks_unrelated_row, neighbor_locks_hide_free_rows, wait_for_bulk_update_ends_with_55P03, disjoint_absent_keys_wait and used_escalated_lock_keeps_waiters.

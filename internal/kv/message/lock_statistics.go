@@ -21,13 +21,14 @@ type ConcurrencyLimit struct {
 	Credit int
 	// OverlapCount is the number of pairs of blocks that have held slots together.
 	OverlapCount int
-	HasFailed    bool
+	// DecreaseCount is the number of failures that have lowered the limit.
+	DecreaseCount int
 }
 
 func codeConcurrencyLimit(c *coder, limit *ConcurrencyLimit) {
 	codeInteger(c, 1, &limit.Credit)
 	codeInteger(c, 2, &limit.OverlapCount)
-	codeBool(c, 3, &limit.HasFailed)
+	codeInteger(c, 3, &limit.DecreaseCount)
 }
 
 // ShapeStatistics describes the statements with one text, and the class of blocks that start with them.
@@ -38,6 +39,8 @@ type ShapeStatistics struct {
 	PrecedesWrite, Writes Prediction
 	// BlindCommitCount counts the commits without a visible read. It is -1 after any other commit, or a failure.
 	BlindCommitCount int
+	// SafeCommitCount counts all commits. It is -1 once the class has been in a deadlock that has failed a block.
+	SafeCommitCount int
 }
 
 func codeShapeStatistics(c *coder, shape *ShapeStatistics) {
@@ -46,6 +49,7 @@ func codeShapeStatistics(c *coder, shape *ShapeStatistics) {
 	codeRecord(c, 3, &shape.Writes, codePrediction)
 	// Release 808e25a9 stores other fields under the tags 4, 5, 7, 8 and 9.
 	codeInteger(c, 6, &shape.BlindCommitCount)
+	codeInteger(c, 10, &shape.SafeCommitCount)
 }
 
 // Prediction holds while RemainingCount is positive. Each execution lowers that, and each confirmation raises it.

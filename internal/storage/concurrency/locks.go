@@ -51,7 +51,7 @@ func (a *attempt) enterLocksLocked() error {
 		// During a handover, this table or the next one needs the heartbeat.
 		owner.ExtendLease(heartbeat.IsBusy, a.now)
 		a.tenant.locks.MarkUnused(owner, heartbeat.UnusedKeys)
-		owner.SetKeyUsages(heartbeat.KeyUsages)
+		a.tenant.locks.SetKeyUsages(owner, heartbeat.KeyUsages)
 	}
 	if a.view.areLocksFrozenLocked(a.now) {
 		return a.waitForHandoverLocked()

@@ -16,11 +16,13 @@ import (
 var admissionSpan = keys.Span{Start: keys.RelativeSpan.End}
 
 const (
-	// The limit grows by the factor e over slowStartBlockCount blocks, or over steadyBlockCount once a block has failed. Each
-	// failure halves it, so at most about 1 / (steadyBlockCount * ln 2) of the blocks fail.
-	slowStartBlockCount, steadyBlockCount = 16, 2048
+	// The limit grows by the factor e over slowStartBlockCount blocks, over recoveryBlockCount after the first failure, which may be
+	// the only one, and then over steadyBlockCount. Each failure halves it, so at most about 1 / (steadyBlockCount * ln 2) of the blocks fail.
+	slowStartBlockCount, recoveryBlockCount, steadyBlockCount = 16, 64, 2048
 	// A block that loses its slot counts as that many blocks, because admission cannot protect it.
 	slowStartReclaimWeight, steadyReclaimWeight = 8, 128
+	// A class with minSafeCommitCount commits is exempt from a limit that only the failures of other classes have lowered.
+	minSafeCommitCount = 32
 	// A block loses its slot to a waiter after admissionTimeout without a request, and at the latest after maxAdmissionDuration.
 	admissionTimeout, maxAdmissionDuration = 200 * time.Millisecond, time.Second
 )
@@ -40,8 +42,11 @@ func (l *limiter) getLimit() int { return 1 + l.Credit/steadyBlockCount }
 
 // addCredit counts blockCount blocks that have run beside the holders without a failure.
 func (l *limiter) addCredit(blockCount int) {
-	if !l.HasFailed {
+	switch l.DecreaseCount {
+	case 0:
 		blockCount *= steadyBlockCount / invariants.VaryValue("slowStartBlockCount", slowStartBlockCount, 1)
+	case 1:
+		blockCount *= steadyBlockCount / recoveryBlockCount
 	}
 	l.Credit += blockCount * len(l.holders)
 }
@@ -62,7 +67,8 @@ func (t *Table) admit(owner *Owner, now time.Duration) Outcome {
 
 // tryAdmit reports false if owner needs a slot and none is free. No slot is free while a settled request awaits one.
 func (t *Table) tryAdmit(owner *Owner, now time.Duration) bool {
-	if t.statistics.needsAdmission(owner.locker.Class) {
+	class := owner.locker.Class
+	if t.statistics.needsAdmission(class) && (t.limiter.DecreaseCount == 0 || t.statistics.get(class).SafeCommitCount < minSafeCommitCount) {
 		if len(t.limiter.holders) >= t.limiter.getLimit() {
 			return false
 		}
@@ -88,7 +94,7 @@ func (t *Table) reclaimSlots(now time.Duration) {
 	}
 	l.nextReclaimAt = now + TickInterval
 	weight := slowStartReclaimWeight
-	if l.HasFailed {
+	if l.DecreaseCount > 1 {
 		weight = steadyReclaimWeight
 	}
 	for _, holder := range slices.Clone(l.holders) {
@@ -127,21 +133,24 @@ func (t *Table) releaseSlot(owner *Owner) {
 	}
 }
 
-// recordFailure follows a deadlock that a replay of victim is unlikely to hide. The blocks that were admitted under an earlier
+// recordFailure follows a cycle that a replay of victim is unlikely to hide. The blocks that were admitted under an earlier
 // limit cause no further decrease.
-func (t *Table) recordFailure(victim *Owner) {
+func (t *Table) recordFailure(victim *Owner, cycle []edge) {
 	l := &t.limiter
 	if victim.locker.Class == 0 {
 		return
 	}
 	t.statistics.get(victim.locker.Class).BlindCommitCount = -1
+	for _, wait := range cycle {
+		t.statistics.get(wait.holder.locker.Class).SafeCommitCount = -1
+	}
 	if victim.admissionSerial <= l.decreaseSerial {
 		return
 	}
 	l.Credit = min(l.Credit/2, (len(t.owners)-1)*steadyBlockCount)
-	if !l.HasFailed {
-		// The slow start has outrun the evidence: one failure in OverlapCount pairs of blocks.
-		l.Credit, l.HasFailed = min(l.Credit, l.OverlapCount), true
+	if l.DecreaseCount++; l.DecreaseCount <= 2 {
+		// The slow start or the recovery has outrun the evidence: DecreaseCount failures in OverlapCount pairs of blocks.
+		l.Credit = min(l.Credit, l.OverlapCount/l.DecreaseCount)
 	}
 	l.decreaseSerial = t.serial
 }

@@ -63,7 +63,7 @@ func TestLimitGrowsOnlyWithTheConcurrencyInUse(t *testing.T) {
 
 func TestSimultaneousFailuresHalveTheLimitOnce(t *testing.T) {
 	f := newFixture(t)
-	f.limiter.ConcurrencyLimit = message.ConcurrencyLimit{Credit: 31 * steadyBlockCount, HasFailed: true}
+	f.limiter.ConcurrencyLimit = message.ConcurrencyLimit{Credit: 31 * steadyBlockCount, DecreaseCount: 2}
 	for _, expected := range []int{16, 8, 4} {
 		failPairs(f, startBlocks(f, 100))
 		require.Equal(t, expected, f.limiter.getLimit())
@@ -81,6 +81,38 @@ func TestFirstFailureLowersTheLimitByItsFrequency(t *testing.T) {
 	}
 }
 
+func TestLimitRecoversQuicklyFromASingleFailure(t *testing.T) {
+	f := newFixture(t)
+	runClosedLoop(f, 8, 100)
+	for _, isRecovered := range []bool{true, false} {
+		failPairs(f, startBlocks(f, 2))
+		runClosedLoop(f, 8, 256)
+		require.Equal(t, isRecovered, f.limiter.getLimit() >= 8)
+	}
+}
+
+func TestFailureLimitsOnlyItsOwnAndNewClasses(t *testing.T) {
+	const victimClass, survivorClass, unrelatedClass, newClass = 1, 2, 3, 4
+	f := newFixture(t)
+	runClosedLoop(f, 8, 100)
+	startBlock := func(class uint32) *transaction {
+		block := f.beginBlock(class)
+		require.Equal(t, Granted, block.lockOwnRow())
+		return block
+	}
+	for index := range uint32(unrelatedClass * minSafeCommitCount) {
+		startBlock(1 + index%unrelatedClass).commit()
+	}
+	failPairs(f, []*transaction{startBlock(survivorClass), startBlock(victimClass)})
+	expected := f.ExportStatistics()
+	f.handOver()
+	require.Equal(t, expected, f.ExportStatistics())
+	startBlock(victimClass)
+	for class, outcome := range map[uint32]Outcome{victimClass: Waiting, survivorClass: Waiting, unrelatedClass: Granted, newClass: Waiting} {
+		require.Equal(t, outcome, f.beginBlock(class).lockOwnRow(), "class %d", class)
+	}
+}
+
 func TestHandoverKeepsTheLimitAndItsSlots(t *testing.T) {
 	f := newFixture(t)
 	runClosedLoop(f, 8, 100)
@@ -88,7 +120,7 @@ func TestHandoverKeepsTheLimitAndItsSlots(t *testing.T) {
 	startBlocks(f, 3)
 	expected := f.ExportStatistics()
 	f.handOver()
-	require.Equal(t, expected.Limit, f.ExportStatistics().Limit)
+	require.Equal(t, expected, f.ExportStatistics())
 	require.Len(t, startBlocks(f, 100), limit-3)
 }
 

@@ -122,7 +122,7 @@ func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
 			t.restartWithRowLocks(broken, now)
 		default:
 			if broken.isVisible || !broken.holder.locker.IsReplayable {
-				t.recordFailure(broken.holder)
+				t.recordFailure(broken.holder, cycle)
 			}
 			t.finishRequest(broken.holder, Deadlock)
 		}

@@ -25,7 +25,10 @@ type lock struct {
 	isRetained bool
 	// isContended is set if the read has met another owner's of the same shape, and isCredited once a write has followed it.
 	isContended, isCredited bool
-	size                    int
+	// isKeyUsed is the message.KeyUsage of a requested key, from the owner whose arrival is usageReporter.
+	isKeyUsed     bool
+	usageReporter uint64
+	size          int
 }
 
 const (

@@ -2,7 +2,6 @@ package locktable
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -10,52 +9,52 @@ import (
 // An escalated row lock or a bulk write stands for keys that only its coordinator knows. Home names the contested keys in its reply
 // to a heartbeat, and the next heartbeat tells which of them PostgreSQL would have locked. That decides only how a wait ends.
 
-// maxContestedKeyCount bounds the result of ListContestedKeys.
-const maxContestedKeyCount = 64
+// maxContestedSize bounds the bytes of the keys in one result of ListContestedKeys.
+const maxContestedSize = 16 << 10
 
 func (l *lock) standsForKeys() bool {
 	return l.IsBulkWrite() || l.Mode == message.ModeRow && !l.Span.IsPoint()
 }
 
-// ListContestedKeys returns requested locks of single keys that lie in a span of holder, which may be nil. The result aliases
-// the table's immutable bytes.
+// ListContestedKeys returns requested locks of single keys that lie in a span of holder, and whose usage it has yet to
+// report. holder may be nil. The result aliases the table's immutable bytes.
 func (t *Table) ListContestedKeys(holder *Owner) (contested []message.Lock) {
 	if holder == nil || len(t.waiters) == 0 {
 		return nil
 	}
+	size := 0
 	for _, held := range t.index.spans {
 		if held.owner != holder || !held.isGranted || !held.standsForKeys() {
 			continue
 		}
 		t.visitOverlapping(held.Span, func(other *lock) bool {
-			isListed := func(listed message.Lock) bool { return bytes.Equal(listed.Span.Start, other.Span.Start) }
-			if !other.isGranted && other.Span.IsPoint() && len(contested) < maxContestedKeyCount && !slices.ContainsFunc(contested, isListed) {
-				contested = append(contested, message.Lock{Span: other.Span})
+			isListed := len(contested) > 0 && bytes.Equal(contested[len(contested)-1].Span.Start, other.Span.Start)
+			if !isListed && !other.isGranted && other.Span.IsPoint() && other.usageReporter != holder.arrival && size < maxContestedSize {
+				contested, size = append(contested, message.Lock{Span: other.Span}), size+len(other.Span.Start)
 			}
-			return len(contested) < maxContestedKeyCount
+			return size < maxContestedSize
 		})
 	}
 	return contested
 }
 
-// SetKeyUsages applies message.Heartbeat.KeyUsages.
-func (o *Owner) SetKeyUsages(usages []message.KeyUsage) {
-	o.isKeyUsed = nil
+// SetKeyUsages applies message.Heartbeat.KeyUsages to the waiting requests. If holder uses a key later, such a request
+// would have preceded it in PostgreSQL.
+func (t *Table) SetKeyUsages(holder *Owner, usages []message.KeyUsage) {
 	for _, usage := range usages {
-		if o.isKeyUsed == nil {
-			o.isKeyUsed = map[string]bool{}
+		points, _ := t.index.points.Get(string(usage.Key))
+		for _, requested := range points {
+			requested.usageReporter, requested.isKeyUsed = holder.arrival, usage.IsUsed
 		}
-		o.isKeyUsed[string(usage.Key)] = usage.IsUsed
 	}
 }
 
 // refineByKeyUsage returns reason, the conflict of requested with held, as it would be if held had not been escalated.
 func refineByKeyUsage(reason conflict, requested, held *lock) conflict {
-	isUsed, isKnown := held.owner.isKeyUsed[string(requested.Span.Start)]
 	switch {
-	case !isKnown || reason < serializationConflict || requested.Mode.IsRead() || !requested.Span.IsPoint() || !held.standsForKeys():
+	case requested.usageReporter != held.owner.arrival || reason < serializationConflict || requested.Mode.IsRead() || !requested.Span.IsPoint() || !held.standsForKeys():
 		return reason
-	case isUsed:
+	case requested.isKeyUsed:
 		return explicitConflict
 	default:
 		return serializationConflict

@@ -105,7 +105,11 @@ func (s *statistics) recordCommit(owner *Owner) {
 	isVisibleRead := func(held *lock) bool {
 		return held.IsVisible && held.Mode <= message.ModeRow && held.Mode != message.ModeExists
 	}
-	switch class := s.get(owner.locker.Class); {
+	class := s.get(owner.locker.Class)
+	if class.SafeCommitCount >= 0 {
+		class.SafeCommitCount++
+	}
+	switch {
 	case class.BlindCommitCount < 0:
 	case slices.ContainsFunc(owner.locks, isVisibleRead) || !owner.locker.IsReplayable:
 		class.BlindCommitCount = -1

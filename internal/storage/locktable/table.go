@@ -69,8 +69,6 @@ type Owner struct {
 	hasUncheckedKeys bool
 	// hasUnusedLocks is set if lock.isUnused may be set for one of locks.
 	hasUnusedLocks bool
-	// isKeyUsed has the last message.Heartbeat.KeyUsages.
-	isKeyUsed map[string]bool
 	// isAdmitted is set once the owner needs no admission, hasQueued if it has waited for that.
 	isAdmitted, hasQueued bool
 	// holdsSlot is set while the owner is among limiter.holders, which it joined at admittedAt and admissionSerial.

@@ -248,9 +248,33 @@ func TestWaitBehindASpanEndsOnlyForAnUnusedKey(t *testing.T) {
 		require.Equal(t, Waiting, usedWaiter.acquire(makeLock(mode, 1)))
 		require.Equal(t, Waiting, unusedWaiter.acquire(makeLock(mode, 2)))
 		require.Equal(t, []message.Lock{{Span: keys.Span{Start: makeKey(1)}}, {Span: keys.Span{Start: makeKey(2)}}}, f.ListContestedKeys(f.Find(idle.id)))
-		f.Find(idle.id).SetKeyUsages([]message.KeyUsage{{Key: makeKey(1), IsUsed: true}, {Key: makeKey(2)}})
+		f.SetKeyUsages(f.Find(idle.id), []message.KeyUsage{{Key: makeKey(1), IsUsed: true}, {Key: makeKey(2)}})
 		f.advance(2 * TerminationTimeout)
 		require.Equal(t, []Outcome{Waiting, IdleHolder}, []Outcome{usedWaiter.poll(), unusedWaiter.poll()})
+	}
+}
+
+func TestWaitBehindASpanEndsForManyUnusedKeys(t *testing.T) {
+	f := newFixture(t)
+	idle := f.begin()
+	require.Equal(t, Granted, idle.acquire(message.Lock{Span: tableRead.Span, Mode: message.ModeRow}))
+	waiters := make([]*transaction, 100)
+	for index := range waiters {
+		row := makeLock(message.ModeRow, index)
+		row.Span.Start, waiters[index] = append(row.Span.Start, make([]byte, 300)...), f.begin()
+		require.Equal(t, Waiting, waiters[index].acquire(row))
+	}
+	for range 2 {
+		var usages []message.KeyUsage
+		for _, contested := range f.ListContestedKeys(f.Find(idle.id)) {
+			usages = append(usages, message.KeyUsage{Key: contested.Span.Start})
+		}
+		require.Less(t, len(usages), len(waiters))
+		f.SetKeyUsages(f.Find(idle.id), usages)
+	}
+	f.advance(IdleWaitTimeout)
+	for index, waiter := range waiters {
+		require.Equal(t, IdleHolder, waiter.poll(), "waiter %d", index)
 	}
 }
 
