@@ -86,7 +86,7 @@ An independent test on loop devices found two defects of the fixed limit.
   The default limit is now an eighth of the disk, which is 128 GiB of 1 TiB, and a busy range stays within a quarter. That also bounds what merges move onto the home range's nodes, and the second copy of a follower that needs a snapshot.
   A smaller factor in the offer would have fixed only the first of these three. A follower still does not check its free space before a snapshot.
 - **A second copy on the leader.** Nearly all tables of a bulk load have sequence numbers, and the leader kept every rewritten table until the snapshot's end. During a drain of a follower of 480 MiB, the leader's disk use rose from 712 to 1,175
-  of 1,400 MiB, and it refused small writes. It now removes the tables before the receiver's last resume point.
+  of 1,400 MiB, and it refused small writes. It now removes the tables before the receiver's last resume point, and the peak was 807 MiB (one run each).
 
 ## Placement by bytes
 
