@@ -225,7 +225,7 @@ func (r *Runner) Fail() {
 		// Nothing can be saved, so the locks are released before the client's ROLLBACK.
 		isReadOnly, commitError := t.isInitiallyReadOnly, t.commitError
 		r.rollBack(eventFail)
-		t.isReadOnly, t.commitError, t.startSerial = isReadOnly, commitError, r.portals.GetSerial()
+		t.isReadOnly, t.isInitiallyReadOnly, t.commitError, t.startSerial = isReadOnly, isReadOnly, commitError, r.portals.GetSerial()
 	default:
 		t.state.apply(eventFail)
 		r.closeRetryScope()

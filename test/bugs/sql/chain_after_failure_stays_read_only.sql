@@ -19,3 +19,11 @@ SET TRANSACTION READ ONLY;
 ROLLBACK AND CHAIN;
 SHOW transaction_read_only;
 ROLLBACK;
+-- A chained mode also survives the statements that a failed block refuses.
+BEGIN READ ONLY;
+COMMIT AND CHAIN;
+SELECT 1 / 0;
+SELECT 1;
+ROLLBACK AND CHAIN;
+INSERT INTO item VALUES (2) RETURNING id;
+ROLLBACK;
