@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -98,19 +97,13 @@ func TestHotPackedRangesAndCoolingDatabasesAreNotCopied(t *testing.T) {
 	m := newModel(t, Config{MergeDelay: 1000 * time.Hour}, "a", "b", "c", "d", "e", "f")
 	m.addIdleDatabases(200)
 	m.runUntilStable()
-	votersByPrefix := map[string][]kv.NodeID{}
+	// Some of these databases are alone in their ranges, which then stay in their cells.
 	for index := range 30 {
-		prefix := m.setLoad(fmt.Sprint("loaded", index), 20_000)
+		m.setLoad(fmt.Sprint("loaded", index), 20_000)
 		m.runUntilStable()
 		m.setLoad(fmt.Sprint("loaded", index), 0)
-		if descriptor := m.findRange(prefix).descriptor; keys.GetEnclosingDatabase(descriptor.Span) != nil {
-			votersByPrefix[string(prefix)] = listVoters(descriptor)
-		}
 	}
-	require.NotEmpty(t, votersByPrefix)
-	require.Less(t, len(votersByPrefix), 30, "a database that is alone in its range stays in its cell")
 	m.runUntilStable()
-	for prefix, expected := range votersByPrefix {
-		require.ElementsMatch(t, expected, listVoters(m.findRange([]byte(prefix)).descriptor))
-	}
+	require.Positive(t, m.actionCounts[actionIsolate])
+	require.Zero(t, m.balancedDatabaseCount)
 }

@@ -34,9 +34,11 @@ type model struct {
 	loads        map[kv.NodeID]nodeLoad
 	lastRangeID  kv.RangeID
 	actionCounts map[actionKind]int
-	layout       *layout
-	schedule     layoutSchedule
-	joins        joinHistory
+	// balancedDatabaseCount counts the moves of isolated databases for the replica counts.
+	balancedDatabaseCount int
+	layout                *layout
+	schedule              layoutSchedule
+	joins                 joinHistory
 	// degraded is every planner's verdict.
 	degraded map[kv.NodeID]degradation
 	retired  map[kv.NodeID]bool
@@ -220,6 +222,7 @@ func (m *model) runPlanner(p *planner, ledRanges []*modelRange) (actionCount int
 		if m.findRange(led.descriptor.Span.Start) == led && m.apply(p, led, planned) {
 			actionCount++
 			m.actionCounts[planned.kind]++
+			m.balancedDatabaseCount += countIf(planned.reason == reasonReplicaCount && p.locateRange(&led.ledRange).isWholeDatabase)
 		}
 	}
 	return actionCount
