@@ -16,6 +16,8 @@ const (
 	minExpensiveCount, maxShapeCount = 2, 32
 	maxUnreportedExpensiveCost       = 5 * MinExpensiveCost
 	maxShapeLength                   = 1 << 10
+	// A shape is also expected to be expensive once such executions have cost maxShapeDeficit more than its cheap ones.
+	maxShapeDeficit = 25 * MinExpensiveCost
 )
 
 // Classifier separates the expensive statements of one database on one query node from the cheap ones. A statement's cost is
@@ -28,6 +30,8 @@ type Classifier struct {
 	mutex sync.Mutex
 	// expensiveCounts holds, by shape, the expensive statements that have started since the level became LevelOnlyCheap.
 	expensiveCounts map[uint64]int
+	// shapeDeficits holds their cost less that of the later cheap ones, for up to maxShapeCount shapes.
+	shapeDeficits map[uint64]Cost
 }
 
 // SetLevel follows a reply of home.
@@ -39,7 +43,9 @@ func (c *Classifier) SetLevel(level BudgetLevel) {
 	defer c.mutex.Unlock()
 	c.level.Store(uint32(level))
 	if level&LevelOnlyCheap == 0 {
-		c.expensiveCounts = nil
+		c.expensiveCounts, c.shapeDeficits = nil, nil
+	} else if c.expensiveCounts == nil {
+		c.expensiveCounts, c.shapeDeficits = map[uint64]int{}, map[uint64]Cost{}
 	}
 }
 
@@ -76,7 +82,7 @@ func (c *Classifier) countAsCheap(cost Cost) bool {
 	return true
 }
 
-func (c *Classifier) recordExecution(text string, isExpensive bool) {
+func (c *Classifier) recordExecution(text string, cost Cost, isExpensive bool) {
 	shape := hashShape(text)
 	if text == "" {
 		// Such work, as of a COMMIT, cannot be refused by its text, so each counts toward maxShapeCount.
@@ -87,11 +93,19 @@ func (c *Classifier) recordExecution(text string, isExpensive bool) {
 	switch {
 	case !isExpensive:
 		delete(c.expensiveCounts, shape)
+		c.addShapeDeficitLocked(shape, -cost)
 	case !c.hasLevel(LevelOnlyCheap) || len(c.expensiveCounts) == maxShapeCount:
-	case c.expensiveCounts == nil:
-		c.expensiveCounts = map[uint64]int{shape: 1}
 	default:
 		c.expensiveCounts[shape]++
+		c.addShapeDeficitLocked(shape, cost)
+	}
+}
+
+func (c *Classifier) addShapeDeficitLocked(shape uint64, cost Cost) {
+	if deficit, isListed := c.shapeDeficits[shape]; deficit+cost <= 0 {
+		delete(c.shapeDeficits, shape)
+	} else if isListed || len(c.shapeDeficits) < maxShapeCount {
+		c.shapeDeficits[shape] = deficit + cost
 	}
 }
 
@@ -117,8 +131,9 @@ type classifiedStatement struct {
 	startCost, expensiveCost Cost
 	// startStalledCost is the part of startCost that the watchdog has reported. Its Owner classifies such cost.
 	startStalledCost Cost
-	// text is set only if the statement has started at LevelOnlyCheap.
-	text string
+	// text is set only if the statement has started at LevelOnlyCheap, and isNamed at any level.
+	text    string
+	isNamed bool
 	// hasRun is set by StepStatement.
 	hasRun   bool
 	isExempt bool
@@ -142,15 +157,19 @@ func (m *Meter) SwitchStatement(text string) {
 		classifier.AddExpensiveCost(max(0, m.statement.getOwnStartCost()-ended.getOwnStartCost()-ended.expensiveCost))
 	}
 	// A cheap parse or a refusal says nothing about the execution.
-	if ended.text != "" && (isExpensive || cost <= MaxCheapCost && ended.hasRun) || cost >= MinExpensiveCost {
-		classifier.recordExecution(ended.text, isExpensive)
+	if ended.text != "" && (isExpensive || cost <= MaxCheapCost && ended.hasRun) || !ended.isNamed && cost >= MinExpensiveCost {
+		classifier.recordExecution(ended.text, cost, isExpensive)
 	}
 	m.NameStatement(text)
 }
 
 // NameStatement precedes the parsing or planning of text. It does nothing within another statement.
 func (m *Meter) NameStatement(text string) {
-	if !m.statement.hasRun && m.statement.classifier.hasLevel(LevelOnlyCheap) {
+	if m.statement.hasRun {
+		return
+	}
+	m.statement.isNamed = text != ""
+	if m.statement.classifier.hasLevel(LevelOnlyCheap) {
 		m.statement.text = text
 	}
 }
@@ -184,5 +203,5 @@ func (m *Meter) IsExpectedExpensive() bool {
 	classifier, shape := m.statement.classifier, hashShape(m.statement.text)
 	classifier.mutex.Lock()
 	defer classifier.mutex.Unlock()
-	return len(classifier.expensiveCounts) == maxShapeCount || classifier.expensiveCounts[shape] >= minExpensiveCount
+	return len(classifier.expensiveCounts) == maxShapeCount || classifier.expensiveCounts[shape] >= minExpensiveCount || classifier.shapeDeficits[shape] >= maxShapeDeficit
 }

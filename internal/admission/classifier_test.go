@@ -69,3 +69,34 @@ func TestStalledAndNestedWorkBelongsToItsStatement(t *testing.T) {
 	}
 	require.Equal(t, minExpensiveCount*RequestUnit, classifier.TakeExpensiveCost())
 }
+
+func TestConcurrentExecutionsOfOneTextSpareOtherTexts(t *testing.T) {
+	var classifier Classifier
+	meters := make([]*Meter, 2*maxShapeCount)
+	for index := range meters {
+		meters[index] = NewUnlimitedMeter()
+		meters[index].SetClassifier(&classifier)
+		meters[index].SwitchStatement("scan")
+	}
+	classifier.SetLevel(LevelOnlyCheap)
+	for _, meter := range meters {
+		meter.Charge(1000 * RequestUnit)
+		meter.SwitchStatement("")
+	}
+	require.True(t, runClassified(&classifier, "read", 1))
+}
+
+func TestCheapExecutionsBoundTheExpensiveOnesOfTheirText(t *testing.T) {
+	for cheapCount, isExpectedToRun := range map[int]bool{1: false, 100: true} {
+		var classifier Classifier
+		classifier.SetLevel(LevelOnlyCheap)
+		for range 100 {
+			runClassified(&classifier, "page 100000", 400)
+			for range cheapCount {
+				runClassified(&classifier, "page 1", 5)
+			}
+		}
+		require.Equal(t, isExpectedToRun, runClassified(&classifier, "page 1", 5), "cheapCount %d", cheapCount)
+		require.True(t, runClassified(&classifier, "read", 1))
+	}
+}

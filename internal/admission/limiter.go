@@ -89,14 +89,16 @@ func (l *Limiter) Charge(budget Budget, cost Cost, now time.Duration) {
 	l.base.Deficit, l.excessCost = l.base.Deficit+cost-excessCost, l.excessCost+excessCost
 }
 
-// MarkExpensive attributes cost, which Charge has taken, to expensive statements. The debt that they leave is then theirs alone.
+// MarkExpensive moves cost, which Charge takes, from the ceiling to the expensive bucket, so that its debt refuses no cheap statement.
 func (l *Limiter) MarkExpensive(budget Budget, cost Cost, now time.Duration) {
 	if cost == 0 || !l.canAutoscale(budget) {
 		return
 	}
 	l.expensive.Charge(budget, cost, now)
-	if debt := float64(l.ceiling.Deficit) - budget.getCeiling().getBurst(); debt > 0 && debt <= float64(cost) {
-		l.ceiling = RestoreBucket(l.ceiling.Deficit-Cost(debt), l.ceiling.refilledAt)
+	debt := float64(l.ceiling.Deficit) - budget.getCeiling().getBurst()
+	l.ceiling.Deficit = max(0, l.ceiling.Deficit-cost)
+	if debt > 0 && debt <= float64(cost) {
+		l.ceiling = RestoreBucket(l.ceiling.Deficit, l.ceiling.refilledAt)
 	}
 }
 

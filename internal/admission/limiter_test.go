@@ -64,3 +64,13 @@ func TestDebtOfABackfillRefusesOnlyExpensiveWork(t *testing.T) {
 		require.Equal(t, LevelElastic|LevelAutoscaled|LevelOnlyCheap, limiter.GetLevel(elasticBudget, 0))
 	}
 }
+
+func TestRunawaysAboveTheMaximumRateSpareCheapWork(t *testing.T) {
+	var limiter Limiter
+	for _, requestUnits := range []Cost{9000, 3000, 1000, 5000, 200} {
+		// Home marks the cost of a report before it charges it.
+		limiter.MarkExpensive(elasticBudget, requestUnits*RequestUnit, 0)
+		limiter.Charge(elasticBudget, requestUnits*RequestUnit, 0)
+		require.Zero(t, limiter.Admit(elasticBudget, StageNew, 0, 0))
+	}
+}
