@@ -48,3 +48,15 @@ The target of 20,000 statements per second for 30 minutes has not been run.
 
 The lexer recognizes these queries, as it does those that release advisory locks, since a refused text is not parsed. Their first 1,000 RU are charged but not refused.
 While the database is throttled they share the pace of its logins, or else a loop of them would be unlimited.
+
+## What an independent test found
+
+A tester (a model) ran each of these once before and once after its fix, on a busy machine.
+
+| Trigger | Before | Cause | Fix, and result |
+| --- | --- | --- | --- |
+| 40 connections run one runaway text | 77 of 77 reads by key got `53400` | Each execution that had started before the debt counted as another text. | Only work without a text counts so. No read was refused. |
+| Four runaways, with a `max_ru_per_second` of 3,000 | The same | The bucket of the maximum rate was relieved only of a debt below one report's cost. | Expensive cost always leaves that bucket. No read was refused. |
+| One text alternates between a cheap and an expensive literal, at a base rate of 100 RU/s | 107,107 RU in 3 s | Each cheap execution reset the text's count. | A text is also refused once its expensive executions have cost 5,000 RU more than its cheap ones: 7,774 RU. |
+
+A plain count of expensive executions was not built, because the outliers of a viral app's read by key would reach any count.

@@ -142,6 +142,8 @@ func (f *fixture) GetUploadRate() int64 {
 	return cmp.Or(f.uploadRate.Load(), f.uploader.Load().GetUploadRate())
 }
 
+func (f *fixture) RequestRateProbe() { f.uploader.Load().RequestRateProbe() }
+
 func (f *fixture) IsOtherStore(storeID uint64) bool { return f.uploader.Load().IsOtherStore(storeID) }
 
 func (f *fixture) ObserveDeletion(name string, id kv.Version) {

@@ -81,6 +81,8 @@ type Uploader struct {
 	// witnessStallTime is when a witness last reported a recent stall.
 	witnessStallTime   atomic.Pointer[time.Time]
 	stallCheckRequests chan struct{}
+	// rateProbeRequests is unbuffered, so that a request within rateProbeInterval is dropped.
+	rateProbeRequests chan struct{}
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
 	searchMutex sync.Mutex
 
@@ -97,7 +99,7 @@ type exportedJob struct {
 // NewUploader returns an uploader that collects notifications until Run. A change waits for about interval.
 func NewUploader(config Config, interval time.Duration) *Uploader {
 	u := &Uploader{
-		config: config.applyDefaults(), interval: interval, queue: newJobQueue(), stallCheckRequests: make(chan struct{}, 1),
+		config: config.applyDefaults(), interval: interval, queue: newJobQueue(), stallCheckRequests: make(chan struct{}, 1), rateProbeRequests: make(chan struct{}),
 		exported: [writerCount]chan exportedJob{make(chan exportedJob), make(chan exportedJob)},
 		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute}, maintenance: newManifestMaintenance(),
 	}
@@ -167,6 +169,7 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 	}
 	workers.Go(func() { u.maintainManifest(ctx) })
 	workers.Go(func() { u.checkWitnessStalls(ctx) })
+	workers.Go(func() { u.serveRateProbes(ctx) })
 	// failingSince is the start of the first of the successive rounds that have failed.
 	var failingSince time.Time
 	for u.waitForRound(ctx) {

@@ -65,7 +65,11 @@ func (a *attempt) forecastBackupLocked(commitSize int) (forecast backupForecast)
 	isExempt := commitSize <= maxSmallCommitSize && size <= maxSmallBacklogSize && !isUnbounded && !hasUnmeasuredWork && undecidedAge <= maxUsualDecisionDelay
 	// Small backlogs that exceed the link together are a cause of their lag.
 	smallBacklogSize := backlog.smallNeighborSize + int(a.server.backlog.singlePartSize.Load())
-	isExempt = isExempt && float64(uploadAttemptCount*smallBacklogSize) <= maxBackupLag.Seconds()*float64(listener.GetUploadRate())
+	maxExemptSize := maxBackupLag.Seconds() * float64(listener.GetUploadRate()) / uploadAttemptCount
+	if float64(smallBacklogSize) > maxExemptSize/2 {
+		listener.RequestRateProbe()
+	}
+	isExempt = isExempt && float64(smallBacklogSize) <= maxExemptSize
 	if isExempt && size <= backlogPartSize {
 		return forecast
 	}

@@ -25,6 +25,8 @@ func (backupListener) ObserveChange(string, int64, bool) {}
 
 func (backupListener) ExpediteUpload(string, int64) bool { return false }
 
+func (backupListener) RequestRateProbe() {}
+
 func (backupListener) GetUploadRate() int64 { return 1 << 20 }
 
 func (backupListener) IsOtherStore(uint64) bool { return false }
