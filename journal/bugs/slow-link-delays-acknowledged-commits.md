@@ -35,6 +35,7 @@ Only commit_after_link_slows_is_late is still open. [One backpressure rule](../b
 **No asynchronous backup can fix it.** Take any run in which a commit is acknowledged before the store has it, and a second run that is identical up to that acknowledgment, in which the link then
 becomes too slow for the missing bytes. The node cannot distinguish them, so it acknowledges in both. A bound for every link therefore requires an upload before every acknowledgment, which was built and is described below.
 A cap on the trusted rate only moves the threshold. A cap of 1 MB/s would pass this case, fail it again at 300 kB/s, and hold a database that writes 8 MB/s whenever one upload takes 0.5 s. It was not built.
+This argument does not cover a delay by the same node's uploads of other databases, whose order the node controls.
 
 These cases in test/bugs/backup were expected failures. Two remedies were built, and measured in three alternating runs on a busy machine. Each passed one run of its cases, and was removed.
 
