@@ -178,3 +178,26 @@ func TestPipelineNeverReinterpretsBinaryArgument(t *testing.T) {
 	client.exchange(append(messages{&pgproto3.Parse{Query: "UPDATE item SET n = 7"}, &pgproto3.Bind{}, &pgproto3.Execute{}}, execute...), "1 2 C:UPDATE_1 2 C:UPDATE_1 Z:I")
 	client.exchange(makeQuery("SELECT n FROM item"), "T D:7 C:SELECT_1 Z:I")
 }
+
+func TestStatementOfReadOnlyBlockKeepsItsTypes(t *testing.T) {
+	const migration = "ALTER TABLE event ALTER day TYPE timestamp"
+	for _, test := range []struct{ beforeParse, afterBlock, expectedCount string }{
+		{"SELECT 1", migration, "1"},
+		// PostgreSQL's Parse sees the new type in these.
+		{"BEGIN; " + migration, "COMMIT", "0"},
+		{migration, "SELECT 1", "0"},
+	} {
+		client, other := openItems(t)
+		other.Run("CREATE TABLE event (day date); INSERT INTO event VALUES ('2024-01-01')")
+		makeExecution := func(argument string) messages {
+			return messages{&pgproto3.Bind{PreparedStatement: "s", Parameters: [][]byte{[]byte(argument)}}, &pgproto3.Execute{}, &pgproto3.Sync{}}
+		}
+		client.exchange(makeQuery("BEGIN READ ONLY; SELECT count(*) FROM item WHERE n = -1"), "C:BEGIN T D:0 C:SELECT_1 Z:T")
+		other.Run(test.beforeParse)
+		client.exchange(append(messages{&pgproto3.Parse{Name: "s", Query: "SELECT count(*) FROM event WHERE day = $1"}}, makeExecution("2024-01-01")...),
+			"1 2 D:1 C:SELECT_1 Z:T")
+		client.exchange(makeQuery("COMMIT"), "C:COMMIT Z:I")
+		other.Run(test.afterBlock)
+		client.exchange(makeExecution("2024-01-01 10:00"), "2 D:"+test.expectedCount+" C:SELECT_1 Z:I")
+	}
+}

@@ -19,3 +19,8 @@ their arrays, and never for a text argument. The cost is that any other change g
 Tests: `TestArgumentDescribedDuringMigrationIsNotRounded`, test/bugs/clients/statement_described_during_migration_rounds_values.
 
 [A description that waits for the migration](text-argument-changes-type-after-ddl.md) has since replaced the mechanism that `TestArgumentDescribedDuringMigrationIsNotRounded` tested, so that test no longer exists.
+
+**Read-only blocks,** found by an independent tester (a model) who compared random sequences of executions and migrations with PostgreSQL. A statement that had run only in
+`BEGIN READ ONLY` never had its types fixed, because such a block ignores schema changes and so skipped the check for open migrations. After a column had changed from `date` to `timestamp`,
+`day = $1` with `2024-01-01 10:00` counted no row, where PostgreSQL counts one. The check now runs in a separate storage transaction, which verifies the block's catalog and never waits.
+It costs one round trip per description or first execution, as in other transactions. Test: `TestStatementOfReadOnlyBlockKeepsItsTypes`.

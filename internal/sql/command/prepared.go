@@ -1,9 +1,12 @@
 package command
 
 import (
+	"errors"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
@@ -288,7 +291,7 @@ func (e *Executor) describeStatement(source *compiler.Statement, declared compil
 // checkMigrations reports whether no open transaction alters the tables or functions of compiled. With canWait, a write then waits for
 // those transactions, as PostgreSQL's Parse does. A read is ordered before them.
 func (e *Executor) checkMigrations(compiled *exec.Statement, canWait bool) (isVerified bool, _ error) {
-	if compiled == nil || e.Runner.IsSnapshotOnly() {
+	if compiled == nil {
 		return false, nil
 	}
 	var spans []keys.Span
@@ -302,6 +305,16 @@ func (e *Executor) checkMigrations(compiled *exec.Statement, canWait bool) (isVe
 	}
 	if len(spans) == 0 || !compiled.ModifiesData && len(compiled.ParameterTypes) == 0 {
 		return true, nil
+	}
+	if e.Runner.IsSnapshotOnly() {
+		// The block's own requests ignore schema changes, and its catalog may be outdated.
+		probe := e.environment.BeginProbe()
+		defer probe.Rollback()
+		hasFoundMigration, err := probe.FindMigration(e.environment.StatementContext, spans, false)
+		if errors.Is(err, kv.ErrSchemaChanged) {
+			return false, nil
+		}
+		return !hasFoundMigration, err
 	}
 	hasFoundMigration, err := e.environment.Txn.FindMigration(e.environment.StatementContext, spans, canWait && compiled.ModifiesData)
 	return !hasFoundMigration, err
