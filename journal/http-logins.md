@@ -92,3 +92,6 @@ The check of the password added a goroutine and a request to storage.
 
 That is 1.2 to 1.5 times the cost of pools, so **the target is missed**. In single runs at 3,000 statements/s, taking the connections from `net/http` alone took the sum from 326 to 283, and the digest to 256.
 In a profile, the rest is the new session (18 µs, and the page faults of its memory), JSON (10 µs), and the header for the page's one write. A failed statement now takes two round trips in sequence.
+
+An independent tester (a model) found two regressions. An empty line after a body gave status 400, because `net/http` skips one only after a POST that it has served itself; the connection now skips it.
+After a change of the read-only password, each read of the owner needed a second round trip, because its record kept the old digest; such a record is now replaced.

@@ -93,9 +93,10 @@ func (r *LoginRecord) Reuse() *Login {
 }
 
 // IsEquivalent reports whether both logins open the same session: same incarnation, schema, defaults and access.
+// It also compares their digests, because a record with an outdated one would fail IsConfirmedBy for every later request.
 func (l *Login) IsEquivalent(other *Login) bool {
 	return l.header.Incarnation == other.header.Incarnation && l.stored.Version == other.stored.Version &&
-		l.isReadOnly == other.isReadOnly && l.header.IsSuspended == other.header.IsSuspended
+		l.isReadOnly == other.isReadOnly && l.header.ComputeLoginDigest() == other.header.ComputeLoginDigest()
 }
 
 func (l *Login) getVerifiers() tenant.Verifiers {

@@ -1,6 +1,7 @@
 package sqlhttp
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"net"
@@ -13,6 +14,9 @@ import (
 	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/rawio"
 )
+
+// maxEmptyLinesSize is the number of CR and LF bytes that may follow a body, as in net/http (RFC 9112, section 2.2).
+const maxEmptyLinesSize = 4
 
 // connection is a keep-alive connection that has left net/http after a successful query. It is served as one of the wire protocol is:
 // in the event loop, and without a stack or a buffer while it is idle. It returns to net/http for any request but that of a plainExchange.
@@ -30,6 +34,8 @@ type connection struct {
 	// resume is serveRequests, which is bound once.
 	resume       func(*eventloop.Task)
 	stopDraining func() bool
+	// skippableSize is the remainder of maxEmptyLinesSize before the next request.
+	skippableSize int
 	// credentials are those of connectionString, which the last request had.
 	connectionString string
 	credentials      credentials
@@ -66,6 +72,7 @@ func (h *Handler) takeOverConnection(writer http.ResponseWriter, request *http.R
 }
 
 func (c *connection) startIdleTime() {
+	c.skippableSize = maxEmptyLinesSize
 	ingress.GetTicket(c.ctx).MarkIdle()
 	_ = c.socket.SetReadDeadline(time.Now().Add(c.server.IdleTimeout))
 	if c.handler.drainContext.Err() != nil {
@@ -92,6 +99,8 @@ func (c *connection) serveRequests(unread []byte) {
 		return
 	}
 	for {
+		skippedSize := min(size-len(bytes.TrimLeft(input[:size], "\r\n")), c.skippableSize)
+		size, c.skippableSize = copy(input, input[skippedSize:size]), c.skippableSize-skippedSize
 		switch requestSize, isPlain := current.parseRequest(input[:size]); {
 		case !isPlain:
 			c.finish(input[:size])

@@ -69,6 +69,7 @@ func TestKeepAliveConnectionServesEveryKindOfRequest(t *testing.T) {
 			expectedText   string
 		}{
 			{plain, http.StatusOK, `"n":7`},
+			{plain + "\r\n", http.StatusOK, `"n":7`},
 			{client.makeRequest("SELECT 1/0", ""), http.StatusBadRequest, "22012"},
 			{strings.Replace(plain, sqltest.Password, "wrong", 1), http.StatusBadRequest, "28P01"},
 			{client.makeRequest("SELECT '"+longText+"'", ""), http.StatusOK, longText},

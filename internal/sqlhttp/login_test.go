@@ -40,13 +40,20 @@ func TestReadOnKeepAliveConnectionReadsNoHeader(t *testing.T) {
 	_, endpoint := startServer(t, node)
 	client := testClient{t: t, endpoint: endpoint, databaseURL: node.CreateDatabase("shop")}
 	client.post(http.StatusOK, `{"query": "CREATE TABLE t (id int)"}`)
-	const repetitionCount = 100
-	for range repetitionCount {
-		client.post(http.StatusOK, `{"query": "SELECT * FROM t"}`)
-		client.post(http.StatusOK, `{"query": "SELECT 1"}`)
+	readOnlyVerifier, err := tenant.MakeVerifier("read-only", 1)
+	require.NoError(t, err)
+	for _, verifier := range [][]byte{nil, readOnlyVerifier} {
+		_, err := storage.UpdateDatabase(t.Context(), "shop", kv.DatabaseUpdate{ReadOnlyVerifier: &verifier})
+		require.NoError(t, err)
+		cluster.openCount.Store(0)
+		const repetitionCount = 100
+		for range repetitionCount {
+			client.post(http.StatusOK, `{"query": "SELECT * FROM t"}`)
+			client.post(http.StatusOK, `{"query": "SELECT 1"}`)
+		}
+		// A query that a busy machine delays reads one.
+		require.Less(t, cluster.openCount.Load(), int64(repetitionCount))
 	}
-	// A query that a busy machine delays reads one.
-	require.Less(t, cluster.openCount.Load(), int64(repetitionCount))
 }
 
 func TestRequestWithReplacedPasswordHasNoEffect(t *testing.T) {
