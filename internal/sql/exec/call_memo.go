@@ -1,7 +1,9 @@
 package exec
 
 import (
+	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -49,7 +51,7 @@ type callMemo struct {
 func (e *execution) compileUserCall(expr *plan.Expr) func(*builtins.Context, []types.Datum) (types.Datum, error) {
 	call := expr.Call
 	// A standalone expression has no snapshot of its own.
-	if call.Function.Volatility == builtins.Volatile || e.statement == nil || e.skipsCaching {
+	if call.Function.Volatility == builtins.Volatile || e.statement == nil || e.skipsCaching || slices.ContainsFunc(expr.Args, hasAnonymousRecords) {
 		return func(_ *builtins.Context, args []types.Datum) (types.Datum, error) {
 			return e.environment.Routines.CallFunction(e.environment, call, args)
 		}
@@ -57,6 +59,11 @@ func (e *execution) compileUserCall(expr *plan.Expr) func(*builtins.Context, []t
 	memo := &callMemo{call: call, isCorrelated: expr.Contains((*plan.Expr).IsRegister), memory: memoryCharge{execution: e}}
 	e.addCloser(memo.reset)
 	return memo.callFunction
+}
+
+// hasAnonymousRecords reports whether two values of argument can differ in their field types alone, which a key omits.
+func hasAnonymousRecords(argument *plan.Expr) bool {
+	return cmp.Or(argument.Type.Element, argument.Type).Is(types.AnyRecord)
 }
 
 func (m *callMemo) reset() {

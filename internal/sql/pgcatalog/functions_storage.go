@@ -98,6 +98,8 @@ func getLastSequenceValue(c call) (any, error) {
 	sequence := c.Catalog.GetSequence(c.getOID(0))
 	if sequence == nil {
 		return nil, nil
+	} else if err := c.CheckPrivilege(sequence, catalog.PrivilegeSelect|catalog.PrivilegeUsage); err != nil {
+		return nil, err
 	}
 	state, err := c.Txn.GetSequence(c.StatementContext, sequence.ID)
 	return choose[any](state.IsCalled, state.LastValue, nil), err

@@ -266,12 +266,13 @@ func (r *Runtime) loadProgram(key string, function *catalog.Function, makeSignat
 
 // runFunction runs function under its SET clauses, in a frame whose arguments initialize sets.
 func (r *Runtime) runFunction(environment *exec.Environment, function *catalog.Function, key string,
-	makeSignature func() signature, initialize func(*frame) error) (*frame, error) {
+	makeSignature func() signature, initialize func(*frame) error) (_ *frame, err error) {
 	environment.CatalogObserver.ReadFunction(function.OID)
 	if function.SecurityDefiner {
 		defer environment.SwitchToOwner(function)()
 	}
 	previousSettings, err := r.applySettings(environment.Session, function.Settings)
+	defer r.restoreSettings(environment.Session, previousSettings, &err)
 	if err != nil {
 		return nil, err
 	}
@@ -287,38 +288,38 @@ func (r *Runtime) runFunction(environment *exec.Environment, function *catalog.F
 	if err := initialize(f); err != nil {
 		return nil, err
 	}
-	// After an error, the rollback restores the settings.
 	if err := f.run(); err != nil {
 		return nil, err
 	}
-	return f, r.restoreSettings(environment.Session, previousSettings)
+	return f, nil
 }
 
 // savedSetting is the state of a run-time parameter before a function's SET clause.
 type savedSetting struct{ name, value, sessionValue string }
 
-// applySettings applies name=value pairs until the end of the transaction.
+// applySettings applies name=value pairs until the end of the transaction. With an error, previous has those that it has applied.
 func (r *Runtime) applySettings(session builtins.Session, assignments []string) (previous []savedSetting, err error) {
 	for _, assignment := range assignments {
 		name, value, _ := strings.Cut(assignment, "=")
 		previousValue, _ := session.GetSetting(name)
-		previous = append(previous, savedSetting{name, previousValue, r.host.GetSessionSetting(name)})
+		saved := savedSetting{name, previousValue, r.host.GetSessionSetting(name)}
 		if _, err := session.SetSetting(name, value, true); err != nil {
-			return nil, err
+			return previous, err
 		}
+		previous = append(previous, saved)
 	}
 	return previous, nil
 }
 
-// restoreSettings undoes applySettings, but keeps what the function has assigned with SET for the session.
-func (r *Runtime) restoreSettings(session builtins.Session, previous []savedSetting) error {
+// restoreSettings undoes applySettings, but keeps what the function has assigned with SET for the session. It also follows a
+// call that has failed, because no rollback follows a speculative one. It stores its own error in callError, unless that is set.
+func (r *Runtime) restoreSettings(session builtins.Session, previous []savedSetting, callError *error) {
 	for _, saved := range previous {
 		if sessionValue := r.host.GetSessionSetting(saved.name); sessionValue != saved.sessionValue {
 			saved.value = sessionValue
 		}
-		if _, err := session.SetSetting(saved.name, saved.value, true); err != nil {
-			return err
+		if _, err := session.SetSetting(saved.name, saved.value, true); *callError == nil {
+			*callError = err
 		}
 	}
-	return nil
 }

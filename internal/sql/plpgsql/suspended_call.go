@@ -1,8 +1,6 @@
 package plpgsql
 
 import (
-	"cmp"
-
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -39,6 +37,7 @@ func (c *suspendedCall) ReadRow(row []types.Datum) (hasRow bool, err error) {
 		defer f.environment.SwitchToOwner(f.program.function)()
 	}
 	previousSettings, err := r.applySettings(f.environment.Session, f.program.function.Settings)
+	defer r.restoreSettings(f.environment.Session, previousSettings, &err)
 	if err != nil {
 		return false, err
 	}
@@ -60,7 +59,7 @@ func (c *suspendedCall) ReadRow(row []types.Datum) (hasRow bool, err error) {
 	} else {
 		c.Close()
 	}
-	return hasRow, cmp.Or(err, r.restoreSettings(f.environment.Session, previousSettings))
+	return hasRow, err
 }
 
 // Close ends the query, unless it has ended.
