@@ -18,6 +18,9 @@ type Cluster interface {
 	// RestoreDatabase atomically replaces the content of replaced.Incarnation by state, or returns ErrLoadAborted. It stores
 	// replaced as a snapshot of the last state before, and returns it with its version.
 	RestoreDatabase(ctx context.Context, name string, replaced Snapshot, state State) (Snapshot, error)
+	// RestoreDatabaseIf is RestoreDatabase that calls validate after it has consumed state. It commits only if the database still has the
+	// schema version that validate has returned, or if that is zero. Otherwise it calls validate again, a bounded number of times.
+	RestoreDatabaseIf(ctx context.Context, name string, replaced Snapshot, state State, validate func() (schemaVersion Version, _ error)) (Snapshot, error)
 	// ExportDatabase returns a database's state at a version that follows every acknowledged commit, free of charge.
 	// Sequences may be ahead of that version.
 	ExportDatabase(ctx context.Context, name string) (Header, Version, State, error)

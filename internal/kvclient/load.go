@@ -15,7 +15,11 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-const loadRenewalInterval = time.Second
+const (
+	loadRenewalInterval = time.Second
+	// maxRestoreValidationCount bounds the commits that RestoreDatabaseIf attempts while the schema keeps changing.
+	maxRestoreValidationCount = 100
+)
 
 // CreateDatabaseFrom implements kv.Cluster.
 func (c *Client) CreateDatabaseFrom(ctx context.Context, name string, header kv.Header, state kv.State) (kv.Header, error) {
@@ -30,7 +34,7 @@ func (c *Client) CreateDatabaseFrom(ctx context.Context, name string, header kv.
 // ImportDatabase is CreateDatabaseFrom with the header and the snapshots of create.
 func (c *Client) ImportDatabase(ctx context.Context, name string, create *message.Create, state kv.State) (kv.Header, error) {
 	header := create.Header
-	version, err := c.loadState(ctx, name, &message.Request{Body: create}, &create.Content, state)
+	version, err := c.loadState(ctx, name, &message.Request{Body: create}, &create.Content, state, c.sendLifecycle)
 	if hasStatus(err, message.StatusConditionFailed) {
 		return kv.Header{}, kv.ErrDatabaseDeleted
 	} else if err != nil {
@@ -42,7 +46,7 @@ func (c *Client) ImportDatabase(ctx context.Context, name string, create *messag
 
 // RecreateDatabase sends a create with a RecoveryTime. replacedIncarnation is zero if the name has no database.
 func (c *Client) RecreateDatabase(ctx context.Context, name string, replacedIncarnation kv.Version, create *message.Create, state kv.State) error {
-	_, err := c.loadState(ctx, name, &message.Request{Body: create, Incarnation: replacedIncarnation}, &create.Content, state)
+	_, err := c.loadState(ctx, name, &message.Request{Body: create, Incarnation: replacedIncarnation}, &create.Content, state, c.sendLifecycle)
 	if hasStatus(err, message.StatusConditionFailed) {
 		return kv.ErrDatabaseDeleted
 	}
@@ -51,21 +55,37 @@ func (c *Client) RecreateDatabase(ctx context.Context, name string, replacedInca
 
 // RestoreDatabase implements kv.Cluster.
 func (c *Client) RestoreDatabase(ctx context.Context, name string, replaced kv.Snapshot, state kv.State) (kv.Snapshot, error) {
+	return c.RestoreDatabaseIf(ctx, name, replaced, state, func() (kv.Version, error) { return 0, nil })
+}
+
+// RestoreDatabaseIf implements kv.Cluster.
+func (c *Client) RestoreDatabaseIf(ctx context.Context, name string, replaced kv.Snapshot, state kv.State, validate func() (kv.Version, error)) (kv.Snapshot, error) {
 	restore := &message.Restore{Replaced: replaced}
-	version, err := c.loadState(ctx, name, &message.Request{Body: restore, Incarnation: replaced.Incarnation}, &restore.Content, state)
+	commit := func(ctx context.Context, prefix []byte, request *message.Request) (response *message.Response, err error) {
+		for range maxRestoreValidationCount {
+			if restore.ExpectedSchemaVersion, err = validate(); err != nil {
+				return nil, err
+			} else if response, err = c.sendLifecycle(ctx, prefix, request); !hasStatus(err, message.StatusConditionFailed) {
+				return response, err
+			}
+		}
+		return nil, fmt.Errorf("%w: the schema kept changing during the restore", kv.ErrLoadAborted)
+	}
+	version, err := c.loadState(ctx, name, &message.Request{Body: restore, Incarnation: replaced.Incarnation}, &restore.Content, state, commit)
 	replaced.Version = version - 1
 	return replaced, err
 }
 
-// loadState sets content, which is a part of request, to state, and then commits request.
-func (c *Client) loadState(ctx context.Context, name string, request *message.Request, content *message.Content, state kv.State) (kv.Version, error) {
+// loadState sets content, which is a part of request, to state, and then passes request to commit.
+func (c *Client) loadState(ctx context.Context, name string, request *message.Request, content *message.Content, state kv.State,
+	commit func(ctx context.Context, prefix []byte, request *message.Request) (*message.Response, error)) (kv.Version, error) {
 	l := &loader{client: c, prefix: c.makePrefix(name), replacedIncarnation: request.Incarnation, content: content}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	err := l.addState(ctx, state)
 	var response *message.Response
 	if err == nil {
-		if response, err = c.sendLifecycle(ctx, l.prefix, request); err == nil {
+		if response, err = commit(ctx, l.prefix, request); err == nil {
 			return response.Version, nil
 		}
 	}

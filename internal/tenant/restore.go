@@ -174,7 +174,7 @@ func (s *Service) RestoreDatabase(ctx context.Context, name string, point Restor
 		return kv.Snapshot{}, err
 	}
 	replaced := kv.Snapshot{Incarnation: header.Incarnation, CreatedAt: time.Now().UnixMicro(), Label: kv.ReplacedStateLabel}
-	if replaced, err = s.cluster.RestoreDatabase(ctx, name, replaced, s.keepRolePasswords(ctx, name, state)); err != nil {
+	if replaced, err = s.restoreWithRolePasswords(ctx, name, replaced, state); err != nil {
 		return kv.Snapshot{}, err
 	}
 	return replaced, s.flushSnapshot(ctx, name, header.GetCreationVersion(), replaced)

@@ -95,13 +95,14 @@ func ReadRoleVerifier(ctx context.Context, database kv.Database, roleName string
 	return pairs[0].Value, nil
 }
 
-// listRolePasswords returns the current verifiers of the named database.
-func (s *Service) listRolePasswords(ctx context.Context, name string) ([]kv.Pair, error) {
-	database, _, _, err := s.cluster.OpenDatabase(ctx, name, 0)
+// listRolePasswords returns the current verifiers of the named database. They stay current while it has schemaVersion.
+func (s *Service) listRolePasswords(ctx context.Context, name string) (_ []kv.Pair, schemaVersion kv.Version, _ error) {
+	database, header, _, err := s.cluster.OpenDatabase(ctx, name, 0)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return readRolePasswords(ctx, database, kv.Read{Start: rolePasswordSpan.Start, End: rolePasswordSpan.End})
+	passwords, err := readRolePasswords(ctx, database, kv.Read{Start: rolePasswordSpan.Start, End: rolePasswordSpan.End})
+	return passwords, header.SchemaVersion, err
 }
 
 // replaceRolePasswords returns state with passwords instead of its own.
@@ -126,23 +127,20 @@ func replaceRolePasswords(state kv.State, passwords []kv.Pair) kv.State {
 	}
 }
 
-// keepRolePasswords returns state with the current passwords of the named database. It ends with kv.ErrLoadAborted if one of them has
-// changed while it was consumed.
-func (s *Service) keepRolePasswords(ctx context.Context, name string, state kv.State) kv.State {
-	return func(yield func([]kv.Pair, error) bool) {
-		copied, err := s.listRolePasswords(ctx, name)
-		if err != nil {
-			yield(nil, err)
-			return
-		}
-		for pairs, err := range replaceRolePasswords(state, slices.Clone(copied)) {
-			if !yield(pairs, err) || err != nil {
-				return
-			}
-		}
-		current, err := s.listRolePasswords(ctx, name)
-		if err != nil || !slices.EqualFunc(copied, current, func(a, b kv.Pair) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }) {
-			yield(nil, cmp.Or(err, fmt.Errorf("%w: the password of a role changed during the restore", kv.ErrLoadAborted)))
-		}
+// restoreWithRolePasswords restores state with the current passwords of the named database. It returns kv.ErrLoadAborted if one of them
+// changes before the commit.
+func (s *Service) restoreWithRolePasswords(ctx context.Context, name string, replaced kv.Snapshot, state kv.State) (kv.Snapshot, error) {
+	copied, _, err := s.listRolePasswords(ctx, name)
+	if err != nil {
+		return kv.Snapshot{}, err
 	}
+	return s.cluster.RestoreDatabaseIf(ctx, name, replaced, replaceRolePasswords(state, slices.Clone(copied)), func() (kv.Version, error) {
+		current, schemaVersion, err := s.listRolePasswords(ctx, name)
+		if err != nil || !slices.EqualFunc(copied, current, func(a, b kv.Pair) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }) {
+			return 0, cmp.Or(err, fmt.Errorf("%w: the password of a role changed during the restore", kv.ErrLoadAborted))
+		} else if len(copied) == 0 {
+			return 0, nil // No password can revert, so schema changes need not delay the restore.
+		}
+		return schemaVersion, nil
+	})
 }

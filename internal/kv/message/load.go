@@ -21,6 +21,8 @@ type Restore struct {
 	LifecycleFence
 	Content  Content
 	Replaced kv.Snapshot
+	// ExpectedSchemaVersion, unless it is zero, causes StatusConditionFailed if the header has another.
+	ExpectedSchemaVersion kv.Version
 }
 
 // GetType implements Body.
@@ -30,6 +32,7 @@ func (b *Restore) codeFields(c *coder) {
 	codeRecord(c, 1, &b.Content, codeContent)
 	codeRecord(c, 2, &b.Replaced, codeSnapshot)
 	codeInteger(c, 3, &b.Token)
+	codeInteger(c, 4, &b.ExpectedSchemaVersion)
 }
 
 // BeginLoad returns a new incarnation to stage rows in, and aborts the name's previous load. The request's incarnation is

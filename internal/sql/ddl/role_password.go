@@ -39,7 +39,9 @@ func (e *executor) setPassword(role *catalog.Role, option *pg.DefElem) error {
 func (e *executor) storeVerifier(roleName string, verifier []byte) error {
 	if err := e.prepareChange(catalog.DatabaseOID); err != nil {
 		return err
-	} else if verifier == nil {
+	}
+	e.Txn.MarkSchemaChanged() // A restore detects the change by the schema version.
+	if verifier == nil {
 		return e.Txn.Delete(tenant.MakeRolePasswordKey(roleName))
 	}
 	return e.Txn.Put(tenant.MakeRolePasswordKey(roleName), verifier)

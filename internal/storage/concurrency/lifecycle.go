@@ -92,6 +92,8 @@ func (a *attempt) createDatabase(create *message.Create) error {
 func (a *attempt) restoreDatabase(restore *message.Restore) error {
 	if err := a.checkContent(&restore.Content); err != nil {
 		return err
+	} else if restore.ExpectedSchemaVersion != 0 && restore.ExpectedSchemaVersion != a.header.SchemaVersion {
+		return message.StatusConditionFailed
 	}
 	pending := new(proposal)
 	return a.proposeHeader(pending, func(version kv.Version) *kv.Header {

@@ -1,0 +1,58 @@
+package sql_test
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/tenant"
+)
+
+// currentStateHistory returns a database's current state for every timestamp.
+type currentStateHistory struct {
+	tenant.History
+	cluster kv.Cluster
+}
+
+func (h currentStateHistory) ReadTime(ctx context.Context, name string, _ kv.Version, _ time.Time) (kv.State, error) {
+	_, _, state, err := h.cluster.ExportDatabase(ctx, name)
+	return state, err
+}
+
+func (currentStateHistory) Flush(context.Context, string, kv.Version) error { return nil }
+
+func (currentStateHistory) FlushSnapshot(context.Context, string, kv.Version, kv.Version) error {
+	return nil
+}
+
+// Each statement commits just before the restore's last request reaches storage.
+func TestRestoreNeverRevertsARolePassword(t *testing.T) {
+	for _, test := range []struct {
+		statement, expectedPassword string
+		expectedError               error
+	}{
+		{"ALTER ROLE member PASSWORD 'changed'", "changed", kv.ErrLoadAborted},
+		{"DROP TABLE note", "secret", nil},
+	} {
+		node := sqltest.StartNode(t)
+		owner := sqltest.Connect(t, node.CreateDatabase("app"))
+		owner.Run(protectedSchema)
+		runStatement := sync.OnceValue(func() string { return owner.TryRun(test.statement) })
+		sender := &matchCountingSender{Sender: node.Cluster, isMatch: func(request []byte) bool {
+			return message.Type(request[0]) == message.TypeRestore && runStatement() == ""
+		}}
+		service := tenant.NewService(node.Cluster.NewClient(kvclient.Config{Sender: sender}), tenant.Options{History: currentStateHistory{cluster: node.Cluster}})
+		_, err := service.RestoreDatabase(t.Context(), "app", tenant.RestorePoint{Timestamp: new(time.Now())})
+		require.ErrorIs(t, err, test.expectedError, test.statement)
+		require.Positive(t, sender.matchCount.Load())
+		member := sqltest.Connect(t, makeRoleURL(t, node.GetURL("app"), "member", test.expectedPassword))
+		require.Equal(t, "0", member.Run("SELECT count(*) FROM note"))
+	}
+}

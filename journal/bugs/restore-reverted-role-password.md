@@ -1,0 +1,13 @@
+# A restore could revert a role's password
+
+**Found by** the author of role logins, who documented it. No release has it.
+
+**How it showed.** If `ALTER ROLE ... PASSWORD` committed just before a restore did, both succeeded, and the old password was valid again.
+
+**Cause.** The restore copied the current verifiers, and compared them again after its last row. That comparison and the commit were separate requests.
+
+**Fix.** A password change advances the schema version, and the restore commits only at the version of its last comparison. After other DDL it compares
+again, up to 100 times. Storage cannot compare the verifiers itself, because they may be in another range than the header. A database without role
+passwords has none to revert, so its restore has no condition, and continuous DDL cannot delay it.
+
+**Test.** `TestRestoreNeverRevertsARolePassword` in internal/sql.
