@@ -31,6 +31,11 @@ A visitor reads: Ada's post, Bo's post
 The service reads: Ada's draft, Ada's post, Bo's draft, Bo's post
 `, runProgram(t, directory, app.GetURI(0), "go", "run", "."))
 
+	t.Run("data APIs", func(t *testing.T) {
+		installPackages(t, "apps/data-api")
+		runScript(t, "node", "apps/data-api/introspection.test.js", func(*testing.T) string { return uri })
+	})
+
 	t.Run("a dump keeps owners, grants and policies", func(t *testing.T) {
 		runProgram(t, ".", uri, "psql", uri, "--command", `GRANT CREATE ON SCHEMA auth TO service_role; ALTER TABLE auth.users OWNER TO service_role;
 			GRANT SELECT (id) ON auth.users TO authenticated WITH GRANT OPTION`)
