@@ -52,8 +52,13 @@ func (t *Tree) Get(key []byte) []byte {
 	return nil
 }
 
-// Iterate calls visit for the entries of span until that returns false, and then returns false itself.
-func (t *Tree) Iterate(span keys.Span, isReverse bool, visit func(key, value []byte) bool) bool {
+// Iterate calls visit for the entries of span until that returns false, and then returns false itself. It omits a leaf that lies
+// within span if trySkip, which may be nil, accepts the number of its entries.
+func (t *Tree) Iterate(span keys.Span, isReverse bool, trySkip func(entryCount int) bool, visit func(key, value []byte) bool) bool {
+	count := t.entries.getCount()
+	if trySkip != nil && t.children == nil && count > 0 && span.Contains(t.entries.getKey(0)) && span.Contains(t.entries.getKey(count-1)) && trySkip(count) {
+		return true
+	}
 	var index int
 	step := 1
 	switch {
@@ -68,9 +73,9 @@ func (t *Tree) Iterate(span keys.Span, isReverse bool, visit func(key, value []b
 	default:
 		index, _ = t.entries.search(span.Start)
 	}
-	for count := t.entries.getCount(); 0 <= index && index < count; index += step {
+	for ; 0 <= index && index < count; index += step {
 		if t.children != nil {
-			if !t.children[index].Iterate(span, isReverse, visit) {
+			if !t.children[index].Iterate(span, isReverse, trySkip, visit) {
 				return false
 			}
 			continue

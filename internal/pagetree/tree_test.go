@@ -44,7 +44,7 @@ func checkTree(t *testing.T, random *rand.Rand, tree *Tree, model map[string]str
 		if isReverse {
 			slices.Reverse(expected)
 		}
-		tree.Iterate(keys.Span{Start: []byte(formatKey(start)), End: []byte(formatKey(end))}, isReverse, func(key, value []byte) bool {
+		tree.Iterate(keys.Span{Start: []byte(formatKey(start)), End: []byte(formatKey(end))}, isReverse, nil, func(key, value []byte) bool {
 			actual = append(actual, string(key)+string(value))
 			return true
 		})

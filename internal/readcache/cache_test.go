@@ -2,6 +2,7 @@ package readcache_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -166,5 +167,16 @@ func TestBudgetAdmitsAsManyReads(t *testing.T) {
 		expected, actual := countAdmitted(readcache.ModeNever), countAdmitted(readcache.ModeAlways)
 		t.Logf("%d without the cache and %d with it: %s", expected, actual, query)
 		require.InEpsilon(t, expected, actual, 0.15, query)
+	}
+}
+
+func TestCountedLeavesRespectBoundsAndOffsets(t *testing.T) {
+	s := startShop(t, readcache.ModeAlways)
+	s.writer.Run("INSERT INTO item SELECT id, 1, 1, 'note' FROM generate_series(201, 1000) id")
+	s.requireSumUntilCached("1000")
+	for offset := 0; offset < 500; offset += 3 {
+		require.Equal(t, fmt.Sprint(1000-2*offset), s.reader.Run(fmt.Sprintf("SELECT count(*) FROM item WHERE id BETWEEN %d AND %d", offset+1, 1000-offset)))
+		require.Equal(t, fmt.Sprint(offset+1), s.reader.Run(fmt.Sprint("SELECT id FROM item ORDER BY id LIMIT 1 OFFSET ", offset)))
+		require.Equal(t, fmt.Sprint(1000-offset), s.reader.Run(fmt.Sprint("SELECT id FROM item ORDER BY id DESC LIMIT 1 OFFSET ", offset)))
 	}
 }

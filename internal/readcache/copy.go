@@ -34,10 +34,12 @@ type state struct {
 // databaseCopy follows one change stream, from its load until it is dropped.
 type databaseCopy struct {
 	database *database
-	// loadCost is in reads.
-	loadCost int64
+	// missCount is the number of reads that have started the load.
+	missCount int64
 
 	mutex sync.Mutex
+	// loadCost is in reads.
+	loadCost int64
 	// position is that of states[0].
 	position                message.StreamPosition
 	isDropped, isCatchingUp bool

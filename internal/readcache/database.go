@@ -11,6 +11,8 @@ import (
 const (
 	// A load costs loadReadCount reads, and one more for each loadedBytesPerRead. It starts after that many misses.
 	loadReadCount, loadedBytesPerRead = 32, 4 << 10
+	// A load ends once it has cost maxLoadCostPerMiss reads for each miss before it, because no budget pays for it.
+	maxLoadCostPerMiss = 2
 	// Writes cost one read for each writtenBytesPerRead of the pages that they replace, and one for each eventsPerRead commits.
 	writtenBytesPerRead, eventsPerRead = 12 << 10, 4
 	// Each copy that has not repaid its load doubles the misses that the next one needs, up to maxPenalty times.
@@ -28,6 +30,8 @@ type database struct {
 	// missCount is the number of reads without a copy between firstMissAt and lastMissAt. It tolerates lost updates.
 	missCount, firstMissAt, lastMissAt atomic.Int64
 	penalty                            atomic.Int32
+	// loadedSize is what the last load has read. Unlike the size that home reports, it includes dropped tables that are not yet reclaimed.
+	loadedSize atomic.Int64
 }
 
 // Covers implements kvclient.DatabaseCache.
@@ -43,6 +47,7 @@ func (d *database) recordMiss() {
 	now := d.cache.config.Runtime.Now()
 	if now-time.Duration(d.lastMissAt.Swap(int64(now))) > maxMissGap {
 		d.missCount.Store(0)
+		d.loadedSize.Store(0)
 	}
 	missCount := d.missCount.Add(1)
 	if missCount == 1 {
@@ -50,11 +55,11 @@ func (d *database) recordMiss() {
 	}
 	// Pages add about a quarter to the size of short rows and index entries.
 	size := max(1, d.source.GetStorageBytes()*5/4)
-	loadCost := loadReadCount + size/loadedBytesPerRead
+	loadCost := computeLoadCost(max(size, d.loadedSize.Load()))
 	if d.cache.config.Mode == ModeAuto && (missCount < loadCost<<d.penalty.Load() || missCount%loadReadCount != 0) || size > d.cache.getMaxDatabaseSize() {
 		return
 	}
-	loaded := &databaseCopy{database: d, loadCost: loadCost, credit: loadCost, sweptAt: now}
+	loaded := &databaseCopy{database: d, missCount: missCount, loadCost: loadCost, sweptAt: now}
 	if !d.current.CompareAndSwap(nil, loaded) {
 		return
 	}
@@ -66,6 +71,8 @@ func (d *database) recordMiss() {
 		d.current.Store(nil)
 	}
 }
+
+func computeLoadCost(size int64) int64 { return loadReadCount + size/loadedBytesPerRead }
 
 // forgetCopy follows the drop of the current copy.
 func (d *database) forgetCopy(hasRepaidLoad bool) {

@@ -57,7 +57,7 @@ func (c *databaseCopy) readTree(snapshot kv.Version) *pagetree.Tree {
 		for _, pair := range response.Results[0].Pairs {
 			entries = append(entries, pagetree.Entry{Key: pair.Key, Value: pair.Value})
 		}
-		if tree, _ = tree.ApplyWrites(entries); !c.reserveMemory(int64(tree.GetSize())) {
+		if tree, _ = tree.ApplyWrites(entries); !c.recordLoadedSize(int64(tree.GetSize())) {
 			return nil
 		} else if !read.Advance(response.Results[0]) || bytes.Compare(read.Start, read.End) >= 0 {
 			return tree
@@ -65,10 +65,15 @@ func (c *databaseCopy) readTree(snapshot kv.Version) *pagetree.Tree {
 	}
 }
 
-func (c *databaseCopy) reserveMemory(size int64) bool {
+// recordLoadedSize returns false if a load of size bytes exceeds the memory, or what its misses have paid for.
+func (c *databaseCopy) recordLoadedSize(size int64) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return !c.isDropped && c.resizeLocked(max(c.size, size))
+	c.database.loadedSize.Store(size)
+	c.loadCost = computeLoadCost(size)
+	c.credit = c.loadCost
+	isPaid := c.loadCost <= maxLoadCostPerMiss*c.missCount || c.database.cache.config.Mode == ModeAlways
+	return isPaid && !c.isDropped && c.resizeLocked(max(c.size, size))
 }
 
 // catchUp fetches the events that did not fit in the reply to a freshness check.

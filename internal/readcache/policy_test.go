@@ -167,3 +167,44 @@ func TestHotDatabasesReplaceColdOnesWithinTheSize(t *testing.T) {
 		}
 	})
 }
+
+func TestLoadOfDroppedRowsNeedsAsManyReads(t *testing.T) {
+	runInVirtualTime(t, 64<<20, func(c *delayedCluster) {
+		const rowCount = 8000
+		d := c.createDatabase("shop", rowCount)
+		txn := d.beginTxn()
+		txn.DropSpan(keys.Span{Start: makeRowKey(1), End: makeRowKey(rowCount)})
+		txn.MarkSchemaChanged()
+		var err error
+		d.schemaVersion, err = txn.Commit(c.t.Context())
+		require.NoError(c.t, err)
+		time.Sleep(time.Minute)
+		usage, err := d.GetUsage(c.t.Context())
+		require.NoError(c.t, err)
+		require.Less(c.t, usage.StorageBytes, int64(2*rowSize))
+
+		d.readRow(300, 0)
+		require.Zero(c.t, c.Size.Load())
+		require.LessOrEqual(c.t, c.LoadCount.Load(), int64(2))
+		d.readRow(20_000, 0)
+		require.Greater(c.t, c.Size.Load(), int64(rowCount*rowSize))
+	})
+}
+
+func TestLargeRowIsReadAtHome(t *testing.T) {
+	runInVirtualTime(t, 64<<20, func(c *delayedCluster) {
+		d := c.createDatabase("shop", 1)
+		txn, largeRow := d.beginTxn(), bytes.Repeat([]byte{1}, 1<<20)
+		require.NoError(c.t, txn.Put(makeRowKey(1), largeRow))
+		_, err := txn.Commit(c.t.Context())
+		require.NoError(c.t, err)
+		d.readRow(500, 0)
+		readCount := c.ReadCount.Load()
+		require.Positive(c.t, readCount)
+
+		results, err := d.beginTxn().Read(c.t.Context(), []kv.Read{{Start: makeRowKey(1)}}, kv.ReadOptions{})
+		require.NoError(c.t, err)
+		require.Equal(c.t, largeRow, results[0].Pairs[0].Value)
+		require.Equal(c.t, readCount, c.ReadCount.Load())
+	})
+}

@@ -19,6 +19,9 @@ const (
 	maxReadCost = admission.Cost(admission.TimeSlice)
 	// manyReadCount is the number of reads above which storage treats a request as long.
 	manyReadCount = 48
+	// maxResultSize bounds what a statement holds while it waits for that slot, which is before it is charged the memory. Only a large
+	// row exceeds it. Home limits the replies with such rows that are in flight.
+	maxResultSize = 512 << 10
 	// maxPooledSize is the largest buffer that is kept for reuse.
 	maxPooledSize = 1 << 20
 )
@@ -41,16 +44,17 @@ func (d *database) Read(target kvclient.CacheTarget, body *message.Read) (respon
 	if source.tree == nil {
 		return response, false
 	}
-	d.cache.Statistics.ReadCount.Add(1)
 	e := evaluatorPool.Get().(*evaluator)
 	e.reader.ResetToCopy(source.tree)
 	err := e.executeReads(body, &response)
 	response.Version, response.Cost = cmp.Or(target.Snapshot, source.lastVersion), e.reader.Cost
-	copyResults(&response)
+	if isAnswered = err == nil && tryCopyResults(&response); isAnswered {
+		d.cache.Statistics.ReadCount.Add(1)
+	}
 	if e.reader.GetBufferedSize() <= maxPooledSize {
 		evaluatorPool.Put(e)
 	}
-	return response, err == nil
+	return response, isAnswered
 }
 
 func (e *evaluator) executeReads(body *message.Read, response *message.Response) (err error) {
@@ -86,7 +90,8 @@ func visitResults(response *message.Response, visit func(*kv.Result)) {
 	}
 }
 
-func copyResults(response *message.Response) {
+// tryCopyResults returns false if the results exceed maxResultSize.
+func tryCopyResults(response *message.Response) bool {
 	size, pairCount := 0, 0
 	visitResults(response, func(result *kv.Result) {
 		size, pairCount = size+len(result.Packed)+len(result.JoinedKeys)+len(result.Resume), pairCount+len(result.Pairs)
@@ -98,11 +103,15 @@ func copyResults(response *message.Response) {
 	for index := range response.Prefetched {
 		size += len(response.Prefetched[index].Start)
 	}
+	if size > maxResultSize {
+		return false
+	}
 	buffer := resultBuffer{make([]byte, 0, size), make([]kv.Pair, 0, pairCount)}
 	visitResults(response, buffer.copyResult)
 	for index := range response.Prefetched {
 		response.Prefetched[index].Start = buffer.copyBytes(response.Prefetched[index].Start)
 	}
+	return true
 }
 
 // copyBytes returns nil for an empty value, as a decoded reply has.

@@ -40,10 +40,24 @@ func (r *Reader) getFromCopy(key []byte, isOneOfMany bool) []byte {
 func (s *scanner) scanCopy(span keys.Span) (err error) {
 	s.Cost += admission.CachedSeekCost
 	rowCost := s.getCachedRowCost() + admission.CountedRowCost
-	s.snapshotCopy.Iterate(span, s.read.Reverse, func(key, value []byte) bool {
+	var trySkip func(int) bool
+	if rowCost == admission.CountedRowCost {
+		trySkip = s.tryCountRows
+	}
+	s.snapshotCopy.Iterate(span, s.read.Reverse, trySkip, func(key, value []byte) bool {
 		s.Cost += rowCost
 		err = s.addRowAndCheckLimits(key, value)
 		return err == nil && s.resume == nil
 	})
 	return err
+}
+
+// tryCountRows adds rowCount rows to a scan that only counts, unless its result would then be full.
+func (s *scanner) tryCountRows(rowCount int) bool {
+	cost := s.Cost + admission.CountedRowCost*admission.Cost(rowCount)
+	if cost > s.options.MaxCost || s.read.Limit > 0 && s.rowCount+rowCount >= s.read.Limit {
+		return false
+	}
+	s.rowCount, s.Cost = s.rowCount+rowCount, cost
+	return true
 }
