@@ -56,6 +56,18 @@ about 10 s. "One database" is `workload noisy --modes reads` at 20,000/s without
 
 The constants that decide on loads and drops are estimates from the tree's benchmark (1 µs per lookup and 4.6 µs per write among 50,000 rows). They have not been tuned on databases of realistic sizes.
 
+## Independent test
+
+Two history checks under faults (336,000 operations) and 7,448 comparisons with an uncached query node found no wrong read. Three other defects were fixed. Each figure is from one run on a busy machine.
+
+| Trigger | Cause and fix | Without the cache | Before | After |
+| --- | --- | --- | --- | --- |
+| 300 connections read a 12 MB row on a node of 1 GiB | Each statement held its uncharged result while it waited for a slot. Results above 512 KiB now come from home. | 299 MiB at the peak | 897 | 328 |
+| 2,500 point reads after a 100 MB table is dropped | `storage_bytes` omits the dropped rows, which each free load read. A load now ends at twice the size that its misses pay for. | 1.6 s of CPU time | 4.9 | 1.7 |
+| `OFFSET 40000` | The copy visited each row, where storage counts pages, and the statement paid that CPU time. It now counts leaves. | 11 request units | 50 | 8 |
+
+Prices still differ: an index scan that joins 500 rows costs 44 request units instead of 30, and scans of 10 kB rows cost 15% less.
+
 ## Not built
 
 - **Leases on the cache.** With `--read-lease`, a check needs no voter, but still takes its round trip. A read without one needs the leader to know the holders, and commits that wait for them, which this design lacks on purpose.
