@@ -67,3 +67,9 @@ Groups of three were better in both runs. They are not the default yet, because 
 
 The four-core figures of this entry were measured while a packed range above the hot load kept moving a follower for a leadership that never followed.
 A group of three has no node to move to, so that defect may have biased the comparison in its favor.
+
+## A flapping node degraded its healthy peers
+
+At the fourth outage of the oldest node of five, each peer saw only its own broken link for one interval. The tie-break chose the newer node, so all four degraded
+themselves, and the other cell's primary began to hand over its leaderships during the failover. The tie-break now applies only after a twentieth of
+`--degraded-node-timeout`, by when the other reports have arrived. Delaying only the local report would not suffice, because a peer would then degrade the first reporter.

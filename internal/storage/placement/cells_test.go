@@ -2,6 +2,8 @@ package placement
 
 import (
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -106,4 +108,26 @@ func TestHotPackedRangesAndCoolingDatabasesAreNotCopied(t *testing.T) {
 	m.runUntilStable()
 	require.Positive(t, m.actionCounts[actionIsolate])
 	require.Zero(t, m.balancedDatabaseCount)
+}
+
+func TestPlacementConvergesUnderRandomUnevenLoads(t *testing.T) {
+	for seed := range uint64(10) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			random := rand.New(rand.NewPCG(seed, 0))
+			domainCount := 1 + random.IntN(6)
+			var domains []string
+			for range 3 + random.IntN(10) {
+				domains = append(domains, fmt.Sprint(random.IntN(domainCount)))
+			}
+			m := newModel(t, Config{}, domains...)
+			m.runUntilStable()
+			for range 3 {
+				peakLoad, zipfExponent := 500*math.Pow(200, random.Float64()), 1.5*random.Float64()
+				for index := range 80 {
+					m.setLoad(fmt.Sprint("app", index), peakLoad/math.Pow(float64(index+1), zipfExponent))
+				}
+				m.runUntilStable()
+			}
+		})
+	}
 }

@@ -29,6 +29,9 @@ const (
 	// quarantinePeriod is how long a node stays degraded once it has to give up its replicas. A fault that only shows under
 	// load would otherwise move them back and forth.
 	quarantinePeriod = 20
+	// tieBreakDelay is how long a link must be the only broken one of both its nodes before the newer node is degraded. The reports on
+	// a flapping node begin and end at different times, and the first or last alone would degrade its healthy sender.
+	tieBreakDelay = 0.05
 )
 
 // healthReport is what a node tells its peers about failures that leave a node live.
@@ -64,6 +67,8 @@ type healthMonitor struct {
 	observedAt time.Duration
 	links      map[kv.NodeID]*linkState
 	degraded   map[kv.NodeID]degradation
+	// tiedSince holds the nodes that only the tie-break makes suspects, with the first of their consecutive observations.
+	tiedSince map[kv.NodeID]time.Duration
 	// report is the local node's.
 	report healthReport
 	// isCutOffFromBackup is the input of the next report. It is the only field that is safe for concurrent use.
@@ -87,7 +92,7 @@ func (m *healthMonitor) observe(now time.Duration, isSlow bool, peers map[kv.Nod
 			reports[nodeID] = peer.report
 		}
 	}
-	suspects, localSuspectCount := findSuspects(reports), 0
+	suspects, localSuspectCount := m.findSuspects(now, reports), 0
 	for nodeID := range suspects {
 		_, isPeer := peers[nodeID]
 		localSuspectCount += countIf(isPeer || nodeID == m.localID)
@@ -164,8 +169,8 @@ func (m *healthMonitor) updateLinks(elapsed time.Duration, peers map[kv.NodeID]p
 }
 
 // findSuspects returns the slow nodes, and of each broken link the node that has more broken links. Of a link that is
-// the only broken one of both nodes, it returns the newer node.
-func findSuspects(reports map[kv.NodeID]healthReport) map[kv.NodeID]bool {
+// the only broken one of both nodes, it returns the newer node after tieBreakDelay.
+func (m *healthMonitor) findSuspects(now time.Duration, reports map[kv.NodeID]healthReport) map[kv.NodeID]bool {
 	suspects, links, linkCounts := map[kv.NodeID]bool{}, map[[2]kv.NodeID]bool{}, map[kv.NodeID]int{}
 	for nodeID, report := range reports {
 		if report.IsSlow {
@@ -179,14 +184,25 @@ func findSuspects(reports map[kv.NodeID]healthReport) map[kv.NodeID]bool {
 			}
 		}
 	}
+	tiedSince := map[kv.NodeID]time.Duration{}
 	for link := range links {
 		switch olderCount, newerCount := linkCounts[link[0]], linkCounts[link[1]]; {
 		case olderCount > newerCount:
 			suspects[link[0]] = true
-		case newerCount > olderCount || newerCount == 1:
+		case newerCount > olderCount:
 			suspects[link[1]] = true
+		case newerCount == 1:
+			since, wasTied := m.tiedSince[link[1]]
+			if !wasTied {
+				since = now
+			}
+			tiedSince[link[1]] = since
+			if (now - since).Seconds() >= tieBreakDelay*m.timeout.Seconds() {
+				suspects[link[1]] = true
+			}
 		}
 	}
+	m.tiedSince = tiedSince
 	return suspects
 }
 

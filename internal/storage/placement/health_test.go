@@ -106,3 +106,16 @@ func TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships(t *testing.T) {
 	monitor.observe(now, false, peers)
 	require.Empty(t, monitor.degraded, "a majority keeps its leaderships")
 }
+
+// Node 2 is the first to report its link to node 1, and the last to hear of the others.
+func TestFirstReporterOfFlappingNodeIsNotDegraded(t *testing.T) {
+	faults := groupFaults{isLinkDown: func(now time.Duration, first, _ kv.NodeID) bool {
+		return first == 1 && now < 20*time.Second && now%(5*time.Second) >= 3*time.Second
+	}}
+	require.Equal(t, []kv.NodeID{1}, observeGroup(faults, 20*time.Second)[2])
+	for duration := DefaultConfig.Interval; duration < 150*time.Second; duration += DefaultConfig.Interval {
+		for nodeID, verdict := range observeGroup(faults, duration) {
+			require.Empty(t, removeNode(verdict, 1), "after %v, as seen by node %d", duration, nodeID)
+		}
+	}
+}
