@@ -152,12 +152,14 @@ func TestLoadBalancerSteersDatabasesToTheirMappedNodes(t *testing.T) {
 		_, err := cluster.httpBalancer.Post(t.Context(), config, client.Statement{Text: "SELECT 1"})
 		return err
 	}
+	var steeredPorts []uint16
 	for index := range 6 {
 		created, err := cluster.admin.CreateDatabase(t.Context(), fmt.Sprint("app", index), adminapi.DatabaseSettings{Budget: harness.LargeBudget})
 		require.NoError(t, err)
 		runProgram(t, ".", "", "psql", "-c", "SELECT 1", created.ConnectionURI+"&channel_binding=require&sslnegotiation=direct")
 		config, err = pgconn.ParseConfig(created.ConnectionURI)
 		require.NoError(t, err)
+		steeredPorts = append(steeredPorts, config.Port)
 		// HAProxy steers once a node has passed its checks.
 		harness.WaitUntil(t, "only the mapped node serves the database", func() bool {
 			expected := []string{cluster.findMappedNode(t, config.Port).Name}
@@ -183,7 +185,12 @@ func TestLoadBalancerSteersDatabasesToTheirMappedNodes(t *testing.T) {
 	})
 	stopLoad()
 
-	cluster.findMappedNode(t, affinityPort).Kill()
+	// The busy node's traffic is already spread, so its failure would pass without a failover.
+	portIndex := slices.IndexFunc(steeredPorts, func(port uint16) bool {
+		return cluster.findMappedNode(t, port) != cluster.findMappedNode(t, affinityPort)
+	})
+	config.Port = steeredPorts[max(0, portIndex)]
+	cluster.findMappedNode(t, config.Port).Kill()
 	harness.WaitUntil(t, "other nodes serve the database", func() bool { return queryOverTCP() == nil && queryOverHTTP() == nil })
 }
 
