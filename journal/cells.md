@@ -73,3 +73,37 @@ A group of three has no node to move to, so that defect may have biased the comp
 At the fourth outage of the oldest node of five, each peer saw only its own broken link for one interval. The tie-break chose the newer node, so all four degraded
 themselves, and the other cell's primary began to hand over its leaderships during the failover. The tie-break now applies only after a twentieth of
 `--degraded-node-timeout`, by when the other reports have arrived. Delaying only the local report would not suffice, because a peer would then degrade the first reporter.
+
+## Replicas moved without end
+
+The first run at a fleet's load per node was slower than 808e25a9. It used `workload real --databases 12000 --query-nodes 3 --rate 30000 --connections 3000 --viral-rate 5000 --network-threads 4`
+on a separate machine of 32 cores, with `--steer` against `--nodes-per-database 1`. The runs on four cores above had not shown it, and they all precede the fix.
+
+| Noisy phase | CPU µs per operation | First query p99 in a noisy range, ms |
+| --- | --- | --- |
+| 808e25a9 | 316, 325, 320 | 59, 48, 83 |
+| 469eacd4 | 386, 410, 431 | 109, 93, 113 |
+
+The first guesses were page faults of the larger heap, saturated primaries, uneven steering and autoscaling runaways. One run per variant, at e467fbb0 or 715a506d, pointed elsewhere:
+
+| App mix alone | CPU µs per operation |
+| --- | --- |
+| Defaults | 537 |
+| `GOGC=200`; no read cache; eight processors per node; four query nodes | 474; 494; 498; 469 |
+| `--primary-ru-per-second=-1`, not steered | 344 |
+
+With primaries, compression and table writing led the storage profile. The logs and the planner's model showed two causes.
+
+1. A packed range above the hot threshold moved a follower to a less loaded node, so that its leadership could follow. But the leadership stays with the primary, so two followers replaced each other for ever: 1,345 replica changes in one model run.
+   Such a move now needs an overloaded primary, and no follower that could already lead.
+2. A bulk load isolates its database for a minute. The replica counts then moved it off its cell's nodes, which have the most replicas, and the merge copied it back. A cooling database now stays.
+
+Both were fixed together, so their separate gains are unknown. The repetition had a warm-up of 25 s in place of 4. Its host was overcommitted (350 to 1,350 s of processor wait per run), and one run of each commit timed out.
+So its latencies mean nothing, and its CPU times are provisional:
+
+| | App mix alone, CPU µs | Noisy phase, CPU µs | Write calls in the app mix |
+| --- | --- | --- | --- |
+| 808e25a9 | 380, 347 | 335, 344 | 2.62, 2.65 |
+| 77b3ced5 | 308, 310 | 283, 282 | 2.25, 2.08 |
+
+With spread leaderships, the two kernel functions that wake and switch threads took 28% of the storage nodes' samples. That is the next cost to remove.
