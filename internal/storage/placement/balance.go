@@ -158,7 +158,7 @@ func (p *planner) planReplicaMove(led *ledRange) *action {
 			return nil
 		}
 		why, compare = reasonLoad, p.compareScores
-	} else if p.locateRange(led).isWholeDatabase && p.isUnpinned(led) {
+	} else if !led.isSystem() && p.locateRange(led).isWholeDatabase && p.isUnpinned(led) {
 		// The merge of this cooling database would copy it back to its cell.
 		return nil
 	}

@@ -222,7 +222,7 @@ func (m *model) runPlanner(p *planner, ledRanges []*modelRange) (actionCount int
 		if m.findRange(led.descriptor.Span.Start) == led && m.apply(p, led, planned) {
 			actionCount++
 			m.actionCounts[planned.kind]++
-			m.balancedDatabaseCount += countIf(planned.reason == reasonReplicaCount && p.locateRange(&led.ledRange).isWholeDatabase)
+			m.balancedDatabaseCount += countIf(planned.reason == reasonReplicaCount && !led.isSystem() && p.locateRange(&led.ledRange).isWholeDatabase)
 		}
 	}
 	return actionCount
