@@ -99,6 +99,7 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
+	store.EnableReadRetries()
 	target, err := c.connectToTarget(ctx)
 	if err != nil {
 		return err

@@ -208,3 +208,42 @@ func TestLargeRowIsReadAtHome(t *testing.T) {
 		require.Equal(c.t, readCount, c.ReadCount.Load())
 	})
 }
+
+func (d *testDatabase) readWithMemory(memory *admission.MemoryAccount, read kv.Read) error {
+	meter := admission.NewMeter(admission.NewScheduler(clock.System, 1), new(admission.Share), memory.NewSessionAccount())
+	_, err := d.Begin(kv.TxnOptions{SchemaVersion: d.schemaVersion, Meter: meter}).Read(d.t.Context(), []kv.Read{read}, kv.ReadOptions{})
+	return err
+}
+
+func TestCopyYieldsToTheMemoryOfStatements(t *testing.T) {
+	runInVirtualTime(t, 64<<20, func(c *delayedCluster) {
+		d, memory := c.createDatabase("shop", 500), admission.NewMemoryAccount(nil, 1<<20)
+		readAndGetCacheSize := func() int64 {
+			for range 1000 {
+				require.NoError(c.t, d.readWithMemory(memory, kv.Read{Start: makeRowKey(0)}))
+				time.Sleep(time.Millisecond)
+			}
+			return c.Size.Load()
+		}
+		require.Greater(c.t, readAndGetCacheSize(), int64(500*rowSize))
+		require.NoError(c.t, memory.Reserve(768<<10))
+		require.LessOrEqual(c.t, readAndGetCacheSize(), int64(256<<10))
+		memory.Release(768 << 10)
+		require.Positive(c.t, readAndGetCacheSize())
+	})
+}
+
+func TestCopyNeedsMinReadRate(t *testing.T) {
+	runInVirtualTime(t, 1<<20, func(c *delayedCluster) {
+		client, cache := c.NewCachingClient(readcache.Config{Router: c, Mode: readcache.ModeAuto, Size: 1 << 20, MinReadRate: 500})
+		c.client = client
+		d := c.createDatabase("shop", 10)
+		for range 30 {
+			d.readRow(300, 0)
+			time.Sleep(700 * time.Millisecond)
+		}
+		require.Zero(c.t, cache.Statistics.LoadCount.Load())
+		d.readRow(2000, 0)
+		require.Positive(c.t, cache.Statistics.ReadCount.Load())
+	})
+}

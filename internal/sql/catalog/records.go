@@ -172,9 +172,7 @@ func (c *Catalog) deriveFields(object Object) error {
 	arrayOID := header.OID + arrayTypeOffset
 	switch object := object.(type) {
 	case *Extension:
-		if header.OID == types.CITextOID {
-			object.Type = types.NewCITextType(schema.Name)
-		}
+		object.Types = types.NewExtensionTypes(header.OID, schema.Name)
 	case *Enum:
 		object.Type = types.NewEnumType(header.OID, arrayOID, schema.Name, header.Name, object.Labels)
 	case *Table:
@@ -199,7 +197,11 @@ func (t *Table) deriveDomainType(schema *Schema) error {
 }
 
 func (t *Table) deriveKeyTypes() error {
-	for index := range t.IterateIndexes() {
+	indexes := t.Indexes
+	if t.Primary != nil {
+		indexes = append([]*Index{t.Primary}, indexes...)
+	}
+	for _, index := range indexes {
 		for i := range index.Keys {
 			if key := &index.Keys[i]; key.ColumnID != 0 {
 				column := t.GetColumn(key.ColumnID)

@@ -73,7 +73,9 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 		}
 	}
 	for _, index := range target.Table.Indexes {
-		if index.IsCheckedLater() {
+		if index.IsBuilding {
+			continue
+		} else if index.IsCheckedLater() {
 			w.laterCheckedIndexes = append(w.laterCheckedIndexes, index)
 		}
 		if index.IsInvalid && index.EnforcesConstraint() {

@@ -80,7 +80,9 @@ func (s *scan) listSessionDefaults() {
 func (s *scan) listAccessMethods() {
 	s.add("oid", heapMethodOID, "amname", "heap", "amtype", 't')
 	for _, method := range catalog.AccessMethods {
-		s.add("oid", method.OID, "amname", method.Name, "amtype", 'i')
+		if s.Catalog.HasAccessMethod(method.Name) {
+			s.add("oid", method.OID, "amname", method.Name, "amtype", 'i')
+		}
 	}
 }
 

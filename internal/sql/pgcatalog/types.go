@@ -33,6 +33,8 @@ func getStorage(t *types.Type) rune {
 		return 'p'
 	case t.Is(types.Numeric):
 		return 'm'
+	case t.IsDenseVector():
+		return 'e'
 	default:
 		return 'x'
 	}
@@ -74,7 +76,7 @@ func (s *scan) listTypes() {
 		objects = slices.Values([]catalog.Object{s.Catalog.GetTypeDefiner(catalog.OID(expected.GetInt()))})
 	}
 	for object := range objects {
-		if defined := catalog.GetDefinedType(object); defined != nil {
+		for defined := range catalog.IterateDefinedTypes(object) {
 			s.addType(defined, object.GetHeader().SchemaOID)
 			if array := defined.GetArrayType(); array != nil {
 				s.addType(array, object.GetHeader().SchemaOID)

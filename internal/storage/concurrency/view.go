@@ -47,7 +47,8 @@ type view struct {
 	// stateToken answers message.BeginExport. Every proposal resets it to zero.
 	stateToken uint64
 	// stream is nil unless a query node follows the database's changes.
-	stream *changeStream
+	stream        *changeStream
+	notifications notificationLog
 	// usage includes the proposed commands.
 	usage usageRecord
 	// backup includes the proposed commands too. loggedAt is an upper bound on the versions of the change log.
@@ -117,7 +118,8 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 		return nil, err
 	}
 	loaded.durableUsage = loaded.usage.Usage
-	loaded.backlog.inheritExcess(loaded.usage.excess)
+	loaded.notifications.appliedSerial = loaded.usage.notificationSerial
+	loaded.inheritBacklogLocked(now)
 	loaded.restoreBucketLocked(now)
 	return loaded, nil
 }

@@ -25,14 +25,12 @@ func (noChanges) AppendEpochsAfter(epochs []uint32, _ kv.Version) ([]uint32, err
 
 func (noChanges) GetIntents() Intents { return Intents{} }
 
-// getFromCopy has the price of a page's record if the key is one of many.
-func (r *Reader) getFromCopy(key []byte, isOneOfMany bool) []byte {
+// GetDeferredCost returns what Close adds to Cost.
+func (r *Reader) GetDeferredCost() admission.Cost { return r.deferredCost }
+
+func (r *Reader) getFromCopy(key []byte) []byte {
 	value := r.snapshotCopy.Get(key)
-	if isOneOfMany {
-		r.Cost += admission.CachedSeekCost
-	} else {
-		r.Cost += admission.SeekCost + admission.ReadByteCost*admission.Cost(len(value))
-	}
+	r.Cost += admission.SeekCost + admission.ReadByteCost*admission.Cost(len(value))
 	return value
 }
 
