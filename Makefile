@@ -46,7 +46,7 @@ test-bugs: build build-releases
 	test -d test/clients/node/node_modules || npm ci --prefix test/clients/node
 	test/bugs/run.py $(ARGS)
 
-# RELEASES has the commits of 0.1.0, 0.2.0 and 0.3.0. The upgrade cases are skipped in a checkout without them.
+# The upgrade cases are skipped in a checkout without the commits of RELEASES.
 RELEASES = 540daa6 b8828e1 808e25a9
 build-releases:
 	for release in $(RELEASES); do if git cat-file -e $$release; then $(MAKE) bin/baltradb-$$release || exit; fi; done

@@ -123,22 +123,6 @@ groups:
         labels: {severity: info}
         annotations:
           summary: An upgrade has not been finalized. See `baltradb upgrade status`.
-      - alert: ReleasesDiffer
-        expr: count(count by (release) (baltradb_max_cluster_version)) > 1
-        for: 6h
-        labels: {severity: info}
-        annotations:
-          summary: "The nodes run {{ $value }} different releases. See `baltradb upgrade status`."
-      - alert: CertificateExpiring
-        expr: baltradb_certificate_expiry_timestamp_seconds - time() < 14 * 86400 >= 2 * 86400
-        labels: {severity: warning}
-        annotations:
-          summary: "The TLS certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
-      - alert: CertificateExpiring
-        expr: baltradb_certificate_expiry_timestamp_seconds - time() < 2 * 86400
-        labels: {severity: critical}
-        annotations:
-          summary: "The TLS certificate of {{ $labels.instance }} has expired, or expires within two days."
       - alert: InternalErrors
         # increase() misses the errors that precede a series' first sample.
         expr: >

@@ -112,27 +112,3 @@ tests:
           - exp_labels: {severity: critical, scope: isolated}
             exp_annotations:
               summary: A database with ranges of its own has no leader. See `baltradb range list --unavailable`.
-  - name: A certificate alerts until it is replaced, and so do two releases after six hours
-    interval: 5m
-    input_series:
-      - {series: 'baltradb_certificate_expiry_timestamp_seconds{instance="query-1"}', values: 176400x30 9000000x50}
-      - {series: 'baltradb_max_cluster_version{instance="query-1",release="a"}', values: 5x80}
-      - {series: 'baltradb_max_cluster_version{instance="query-2",release="b"}', values: 5x80}
-    alert_rule_test:
-      - eval_time: 0m
-        alertname: CertificateExpiring
-        exp_alerts:
-          - exp_labels: {severity: warning, instance: query-1}
-            exp_annotations: {summary: "The TLS certificate of query-1 expires in 2d 1h 0m 0s."}
-      - eval_time: 2h
-        alertname: CertificateExpiring
-        exp_alerts:
-          - exp_labels: {severity: critical, instance: query-1}
-            exp_annotations: {summary: "The TLS certificate of query-1 has expired, or expires within two days."}
-      - {eval_time: 3h, alertname: CertificateExpiring}
-      - {eval_time: 5h, alertname: ReleasesDiffer}
-      - eval_time: 6h5m
-        alertname: ReleasesDiffer
-        exp_alerts:
-          - exp_labels: {severity: info}
-            exp_annotations: {summary: "The nodes run 2 different releases. See `baltradb upgrade status`."}

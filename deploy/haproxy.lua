@@ -3,6 +3,7 @@
 -- Also closes the connections of a query node that keeps failing its health checks, so that their clients reconnect to another.
 -- `on-marked-down shutdown-sessions` would also close them after two late checks, during a planned stop, and when all nodes fail.
 
+-- A node that stops on request has ended its own connections by then.
 local FAILURE_TIMEOUT_MILLISECONDS = 12000
 -- Half the interval of the checks, so that each passed check is seen.
 local POLL_INTERVAL_MILLISECONDS = 500
@@ -10,8 +11,6 @@ local POLL_INTERVAL_MILLISECONDS = 500
 local MAP_FILE = os.getenv("MAP_FILE")
 -- A node passes its check with this status while it uses most of its processors.
 local BUSY_STATUS = 203
--- A node fails its check with this status while it serves its open connections before a planned stop.
-local DRAINING_STATUS = 410
 -- At each poll, the percentage of a busy node falls by this factor, and that of another grows by this step.
 local PERCENT_FACTOR, PERCENT_STEP = 0.75, 2
 
@@ -55,8 +54,7 @@ core.register_task(function()
                 table.insert(names, name)
             end
             server_count, up_count = server_count + 1, up_count + (status == "UP" and 1 or 0)
-            local is_failing = status == "DOWN" and statistics.check_code ~= DRAINING_STATUS
-            failure_durations[name] = is_failing and (failure_durations[name] or 0) + POLL_INTERVAL_MILLISECONDS or nil
+            failure_durations[name] = status == "DOWN" and (failure_durations[name] or 0) + POLL_INTERVAL_MILLISECONDS or nil
         end
         responding_names = names
         update_steered_percents(all_statistics, server_count, busy_count)

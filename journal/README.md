@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code
-of its time. The [manual](../docs/README.md) describes the present.
+of its time. The [manual](../README.md#documentation) describes the present.
 
 ## Transactions
 
@@ -33,8 +33,6 @@ of its time. The [manual](../docs/README.md) describes the present.
 - [Row format: every column in the value, tagged by column ID](row-format.md)
 - [A cache of scanned spans at the leader](scan-cache.md)
 - [A read cache on query nodes](read-cache.md)
-- [LISTEN and NOTIFY](notifications.md)
-- [Statement statistics, built and removed](statement-statistics.md)
 - [Filters and projections in storage, as a hint](scan-pushdown.md)
 - [Following joins inside storage](storage-joins.md)
 - [Reclaiming space in bounded pieces](bounded-compaction.md)
@@ -49,7 +47,6 @@ of its time. The [manual](../docs/README.md) describes the present.
 - [Manifests of the backup](backup-manifests.md)
 - [One backpressure rule for the backup](backup-lag.md)
 - [The backup store as a replicated setting](backup-store-setting.md)
-- [Scoped admin tokens, and the audit log](scoped-tokens.md)
 - [Loading a state: restores, clones and templates](restore.md)
 
 ## Placement and scale
@@ -64,7 +61,6 @@ of its time. The [manual](../docs/README.md) describes the present.
 - [The stall of an overloaded node](overloaded-node.md)
 - [The cost of creating a database](database-creation.md)
 - [Bottlenecks of large clusters](scale.md)
-- [Background work that grew with the cluster](background-work.md)
 - [Timeouts of the app mix at high load](fleet-timeouts.md)
 - [Affinity of databases to query nodes, and the round trips of a login](query-node-affinity.md)
 - [Deployment defaults](deployment.md)
@@ -113,7 +109,6 @@ of its time. The [manual](../docs/README.md) describes the present.
 - [Stored expressions: canonical SQL text, printed by binding it again](stored-expressions.md)
 - [Stored text names functions by OID](binding-by-identity.md)
 - [DDL on existing rows: one transaction, new index IDs](ddl-on-rows.md)
-- [Online index builds](online-index-builds.md)
 - [Temporary tables: a transaction wrapper over query node memory](temporary-tables.md)
 - [PL/pgSQL: an own parser, and closures over a frame](plpgsql.md)
 - [Value representation](value-representation.md)
@@ -132,13 +127,8 @@ of its time. The [manual](../docs/README.md) describes the present.
 - [The workload generator](workload-generator.md)
 - [The fleet's shape on one machine](fleet-testbed.md)
 - [One command for the real test](real-test.md)
-- [The tail of a busy query node](query-node-tail.md)
-- [Importing PostgreSQL databases](import.md)
-- [Draining query nodes](query-node-drain.md)
-- [Versioned buckets and failed reads](s3-behavior.md)
 - [The baseline](baseline.md)
 - [Earlier benchmark runs](past-benchmarks.md)
-- [Benchmarks of release 0.2](benchmarks-of-release-0-2.md)
 - [Earlier runs of large clusters](scale-runs.md)
 
-[The index of bugs](bugs/README.md) lists one file per bug: who found it, its cause, its fix and its test.
+[bugs/](bugs) has one file per bug: who found it, its cause, its fix and its test.

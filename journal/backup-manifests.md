@@ -67,7 +67,7 @@ An idle database adds no request of its own. It costs one checkpoint record per 
 
 ## Limits
 
-- A [registry](bugs/manifest-log-is-lost-with-cluster.md) shows the loss of a whole log. That entry lists the losses that remain undetected.
+- A store that loses a whole log, with its marker, looks like an earlier store. A running storage node notices that within 16 s for its uploads and checkpoints. After the loss of the cluster, nothing does.
 - The scan of all directories remains. It reads the stores of formats 2 and 3, finds history from before an upgrade, and salvages the keys of a gap.
 - Wall time still orders extents with a return to old disks, and deletions with the changes of another cluster. Removing that needs a history number that all nodes of a cluster agree on after a rollback.
 - A forced recovery is recorded by its version, not by the IDs of the databases that it has lost.

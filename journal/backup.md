@@ -55,7 +55,7 @@ Unless noted, these are from reserved cores of a machine that was otherwise satu
 | Such an image pauses for three quarters of the time, and a node reads one at a time | 0.45 cores for 7 s after a load of 300 MB, on shared cores | 0.13 cores for at least 19 s |
 
 At 15,000 operations/s on eight cores (`cea09aa`), the app mix's p99 was 109 to 565 ms without the backup and 31 to 440 ms with it, which showed only
-saturation. docs/performance.md therefore measures half of that load.
+saturation. docs/benchmarks.md therefore measures half of that load.
 
 A fleet of 100,008 databases was restored in 16.7 s at `521c192`, on 20 shared cores.
 

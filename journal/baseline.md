@@ -2,7 +2,7 @@
 
 The baseline is commit `db0e88d12e0503f2014fcd88070cadc87349ffad`, tagged `baseline`: the first one on which psql,
 node-postgres and pgx, the fleet over 100,000 databases and the noisy test all ran, with a killed node too.
-docs/performance.md has its figures. It has bugs that were fixed later, which commit-protocol.md and cpu-scheduling.md list.
+docs/benchmarks.md has its figures. It has bugs that were fixed later, which commit-protocol.md and cpu-scheduling.md list.
 
 It already contains three optimizations of the transaction layer.
 
@@ -50,7 +50,7 @@ stop that planner loop; an address-space limit on the reference server does.
 
 ## Baseline against `cc3c4a1`
 
-At `cc3c4a1`, docs/performance.md had the tables. CPU per operation did not change beyond the noise. The one clear gain is the neighbors' p99
+At `cc3c4a1`, docs/benchmarks.md had the tables. CPU per operation did not change beyond the noise. The one clear gain is the neighbors' p99
 while a viral database reads beside a runaway's burst: first queries 15–25 ms before and 7–9 ms after, steady databases 8.5–11 ms
 before and 4.3–4.8 ms after. The yield through the network poller is the likely cause, but other changes lie between the commits.
 
@@ -64,7 +64,7 @@ fail, and the replay sees different results.
 
 ## Baseline against `3c729b7` and `9327a1c`
 
-docs/performance.md has the later run. The first comparison used only 32 clients, which saturate neither reads nor updates: the
+docs/benchmarks.md has the later run. The first comparison used only 32 clients, which saturate neither reads nor updates: the
 baseline's prepared read costs 71 to 84 µs there and 43 to 57 with 256 clients. So most of the better ratios for reads come from
 measuring at saturation, not from a change of the code. Updates, transaction blocks and the app mix did get cheaper.
 

@@ -23,18 +23,6 @@ Only the sum is beyond the noise: 4 to 7% of the query node, or 3 to 4% of the c
 **Wrong guess:** that the plan's instance would gain most, since it is the coldest. Its prefetches took 2 µs, about as long as the misses that they prevented. Each of its objects
 is on another page, so they probably wait for the TLB.
 
-### In the event loop
-
-Switches in one cell with 900 databases and 3,200 connections, at 6,000 operations/s without TLS; the query node's µs per operation, as the median of 64 turns:
-
-| Prefetched | µs | Kept |
-| --- | --- | --- |
-| Only the above | 140 | |
-| Also a task's connection and socket before each turn, its stack after a wait, and each page of the read cache before its search | 136 | Yes, with the TLS keys, whose gain was not measured |
-| Also the 96 objects nearest to a plan's instance, found by reflection | 139 | No |
-
-In 16 turns at 10,000/s, each of the four by itself gave 124 to 126 against 130, and all together 126. A saturated worker turns a saving into smaller batches, so that load hides gains.
-
 ## Fewer objects
 
 | Change | Evidence, in µs of a query node's 120 |

@@ -107,26 +107,3 @@ So its latencies mean nothing, and its CPU times are provisional:
 | 77b3ced5 | 308, 310 | 283, 282 | 2.25, 2.08 |
 
 With spread leaderships, the two kernel functions that wake and switch threads took 28% of the storage nodes' samples. That is the next cost to remove.
-
-## After both fixes
-
-The same command on the separate machine, in three alternating runs. **No gain exceeds the noise.** About 50 databases that the setup had isolated merged during each measurement, which `--settle-timeout` now prevents.
-
-| | 808e25a9 | 063643c6 |
-| --- | --- | --- |
-| First query p99, ms | 38, 41, 40 | 44, 34, 52 |
-| The same in a noisy range | 45, 47, 59 | 43, 35, 63 |
-| Viral p99, ms | 52, 112, 68 | 128, 55, 181 |
-| CPU µs per operation | 354, 343, 325 | 273, 329, 334 |
-
-One profiled run of a single cell on six cores (900 active databases, 10,000 operations/s, 3 ms) cost 236 µs and 1.9 write calls per operation. The storage nodes had 57, 28 and 22 µs of the samples.
-Of these 107, Go's scheduler took 22, requests 21, log syncs 17, sockets 9, memtable inserts 6 and allocation 5. So fewer allocations cannot close the gap to 170 µs.
-
-A later profile of that cell was flat on both kinds of node. [send-windows.md](send-windows.md#a-send-period-for-the-event-loops-requests) has the pacing that followed, and these leads were dropped:
-
-| Lead | Finding |
-| --- | --- |
-| One processor on storage nodes | 199 against 204 µs, in ten turns each. Two gave 210. That does not justify [its latency](processor-count.md#below-four-processors). |
-| Fewer hand-offs in storage | At 6,500/s, the primary woke another thread 1,480 times a second: 220 for the third replica's timer, 200 for the backup, 220 for several ready sockets, and 440 as a result of other wake-ups. At an estimated 15 µs each, all are 3 µs per operation. |
-| An event loop that never yields, or has one worker | The query node took 118 to 121 µs against 118. |
-| Batches of 0.5 ms in place of 2 | 234 against 204 µs |

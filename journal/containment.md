@@ -193,19 +193,6 @@ text waits for a slot.
 Beside 240 connections that sent 15 MB each, a neighbor's p99 was still 827 ms. The reads from a fast sender never block, so they kept both processors; 55% of the time went to discarding
 the input of refused connections. Every 128 KiB now pass through a slot, which gave 23 ms. The senders then saw resets instead of their error, until each piece extended the second of lingering.
 
-## Why the signal stays
-
-A review proposed to delete `admission/thread` for its maintenance risk, after metering the remaining loops. At bc5ed7a3 the default sample of `TestExtremeInputsAreContained`,
-103 of 19,051 cases, ran once with the watchdog's `Interrupter` set to nil and once unchanged.
-
-| Interrupter | Result |
-| --- | --- |
-| Unchanged | Passed in 24 s. |
-| None | Failed after three cases. The statement of "doubling types", 60 composite types that each contain the next twice, ignored its cancellation until the client's timeout of 2 minutes. |
-
-That loop could get a step, and no attempt was made to meter it or to find the others. The reason is the failure's size: one missed loop lets any tenant hold a core without a limit,
-and each new function or library can add one. With the signal, the same omission costs some milliseconds. The cancellation of the C parser, below, also depends on it.
-
 ## Interrupting the C parser
 
 A signal cannot unwind C code. The parser polls the interrupt's target at every token, allocation and encoded node, returns, and spins in Go code until

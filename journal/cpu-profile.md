@@ -64,7 +64,7 @@ Round trips did not grow: a statement makes 1.01 requests, against 1.00.
 
 ## Result
 
-In the [published comparison](benchmarks-of-release-0-2.md#efficiency), the app mix is 17% above `540daa6` in a cluster's first 20 s with 64 clients, and 2% below it in the next 20 s with 256. On reserved cores of a busy machine,
+In the [published comparison](../docs/benchmarks.md#efficiency), the app mix is 17% above `540daa6` in a cluster's first 20 s with 64 clients, and 2% below it in the next 20 s with 256. On reserved cores of a busy machine,
 `DURATION=20 ROUNDS=3 CLIENTS=64 scripts/compare.sh many-tenants` gave these µs per operation, with the commits in turn:
 
 | Three consecutive runs of | `540daa6` | `fd4a195` | Ratio of the sums |

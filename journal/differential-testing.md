@@ -1,6 +1,6 @@
 # Differential testing
 
-[sql.md](../docs/internals/testing.md#generated-statements) has the commands and the results.
+[sql.md](../docs/sql.md#generated-statements) has the commands and the results.
 
 ## The generator emits only statements with one correct outcome
 

@@ -50,7 +50,7 @@ One query node and three storage nodes, 3 ms apart in `baltradb testbed`, at 10,
 | **Polls every 750 µs** | 241 | 105 | 2.1 | 6.2, 13.2 |
 | The same; a worker per 2 ms | 216 | 89 | 1.9 | 7.8, 19.3 |
 
-[A later comparison](fleet-cost.md) chose the last row. Beyond one worker, [batches are shorter](query-node-tail.md#the-loops-backlog).
+[A later comparison](fleet-cost.md) chose the last row.
 
 ## When it is on
 

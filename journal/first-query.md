@@ -63,7 +63,7 @@ A log of every storage request, with a round trip of 10 ms to separate round tri
 | A new range or term had no cached voter. After a split, the two sides overwrote each other's for up to 1 s. | By reading the code | The query node derives the voter from the route and a known boot ID. A voter of the wrong range makes the leader attach its routes. |
 
 p99 in ms, in three alternating runs of `scripts/isolation.sh noisy` on a quiet machine, before it had a warm-up. The first two changes act on the first
-query, and the second and third on the steady databases. They were not timed separately. [The benchmarks](benchmarks-of-release-0-2.md#the-noisy-test) include the fourth.
+query, and the second and third on the steady databases. They were not timed separately. [The benchmarks](../docs/benchmarks.md#the-noisy-test) include the fourth.
 
 | Viral traffic | First query, `ca9083a` | With the first three | Steady, `ca9083a` | With the first three |
 | --- | --- | --- | --- | --- |

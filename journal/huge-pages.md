@@ -28,8 +28,3 @@ CPU µs per operation, with the methods of [fleet-cost.md](fleet-cost.md):
 It saves 4 to 11% under lasting load, and costs about 4% in the first seconds. While it collapses, the noisy test's first query had a p99 of 30 to 37 ms, against 23 to 40 without it.
 
 **Wrong guess:** 40%, from one VM's first result. That VM had also become faster.
-
-## Regions that are already huge
-
-Every two minutes, a pass touched a new huge page for each region, although most needed no copy. A collapse that returns within 50 µs now leaves its page for the next.
-On VMs with stable heaps the passes had taken 1.4% of the query nodes' samples. The saving was not timed.

@@ -252,7 +252,7 @@ Failover times at `7e72de9`:
 
 ## The final check
 
-[Guarantees](../docs/internals/testing.md#results-of-the-history-check) has the results. The nodes were again installed on fresh VMs from the release archive, and ran the
+[Guarantees](../docs/guarantees.md#results-of-the-history-check) has the results. The nodes were again installed on fresh VMs from the release archive, and ran the
 units' command lines; those VMs have no systemd. The check ran at `fd4a195`, at `d455f7c` after a change to SQL (on the same VMs, with emptied disks), and at
 `96b8d43` after a fix to the backup. All had the same seeds and faults, and passed the 23 checks; the first two broke the backup's bound of 10 s. The fleet restore followed a kill of every node and the removal of all data directories.
 

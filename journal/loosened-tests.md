@@ -29,7 +29,7 @@ The review covered every removed line of a test, and every script of test/bugs t
 | transactions/sequence_change_survives_rollback | A `setval` replaced 100 calls of `nextval`, so no values were reserved. | `TestRolledBackAlterationLeavesBusySequenceUnchanged` has the original steps, where no leader changes. |
 | containment/huge_writers_starve_neighbor | 10 updates in place of 15 | Restored. |
 | operations/unavailable_isolated_database_has_no_alert | It did not require a constant checksum, as the alert does. | It evaluates every clause, over 4 s. |
-| replication/accepted_old_disks_* | They accept a refusal that every node logs. | Kept. A disk that a witness knows to be old [must not vote](../docs/internals/replication.md#old-disks), and serving from it would return a deleted database. A silent outage still fails them. `TestOldDiskServesOnlyWhatIsRecoveredFromIt` covers the way out. |
+| replication/accepted_old_disks_* | They accept a refusal that every node logs. | Kept. A disk that a witness knows to be old [must not vote](../docs/replication.md#old-disks), and serving from it would return a deleted database. A silent outage still fails them. `TestOldDiskServesOnlyWhatIsRecoveredFromIt` covers the way out. |
 | `TestUnreachableStoreStopsNoCommit` | An unchanged database's snapshot no longer succeeds in an outage. | Kept. That acknowledgment could name a store that lacks it. |
 | `TestWaitThatPostgreSQLLacksEnds`, `TestUnrepeatableStatementPreventsReplay`, `TestClassThatNeverWritesTakesLocksUntilItIdles`, `TestInsertIntoAnUnreadTableIsLockedByItsStatement` | A fix changed the expected outcome. | Kept. Each requires the new outcome exactly, and the first three keep a case of the old one. |
 | `truncateLogs`, `storagetest.Cluster.Restart`, the model of placement | The helpers follow a new mechanism: they wait out the retained log, lose the locks that would be recovered, and allow a degraded target only as the last resort. | Kept. |

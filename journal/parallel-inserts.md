@@ -21,7 +21,7 @@ times, on a 32-core machine whose load average was 29 to 49, so only large diffe
 
 The gains of the last two are within the noise of these runs. In profiles, the last took the latch from 15 to 11 µs per insert, and the
 Raft loop from 23 to 17 µs. Its cost is that a repeated read of an absent key goes to the engine. On an idle machine all four together
-took the fleet shape from 13,257–15,605/s to all of 40,000/s; see docs/performance.md.
+took the fleet shape from 13,257–15,605/s to all of 40,000/s; see docs/benchmarks.md.
 
 **Why the skipped reads are safe.** SQL marks a key only if it is absent whenever the transaction's reads and its other conditions hold. A
 one-phase commit verifies all of those under the latch before it proposes, and still looks for proposals and intents on the key. The mark

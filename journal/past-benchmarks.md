@@ -43,7 +43,7 @@ database has 256 connections, but 64 in PostgreSQL's first two runs. After the t
 ranges again within 64 s, as at the start. [journal/isolation.md](isolation.md) has the causes of the tails and
 each mechanism's own gain.
 
-![Rates and p99 latencies of one noisy test](noisy.svg)
+![Rates and p99 latencies of one noisy test](../docs/noisy.svg)
 
 The plot is the best of four shorter runs at `1145817`, with the nodes on six cores of a machine that was also running tests:
 
@@ -101,6 +101,7 @@ The app mix's floor counts 85% reads and 15% updates. With 2,000 active database
 TPC-B reaches 1.8 times the peer's throughput, and **misses its target of 2**. The gains need many connections, because messages
 then share system calls and wake-ups. A prepared read takes 67 to 71 µs with 32 clients, and 263 to 342 µs with one, where
 PostgreSQL takes 82 to 91.
+
 
 ## Other features
 
@@ -170,7 +171,7 @@ that of TCP. Its target is 2: of 49 features, **2 miss it on the small input and
 
 ## Transactions at `36f3665`
 
-`baltradb workload contention` runs 16 patterns of ORMs [without retries](../docs/reference/workloads.md), and compares what was acknowledged with what is
+`baltradb workload contention` runs 16 patterns of ORMs [without retries](../docs/workloads.md), and compares what was acknowledged with what is
 stored. This table has 32 clients, one query node and three runs of 3 s. A cell gives commits per second, then the failed blocks.
 
 ```sh
@@ -189,7 +190,7 @@ baltradb testbed --query-nodes 1 --storage-nodes 3 --round-trip 0s baltradb work
 | `read-modify-write` | 1,389, 1,392, 1,295; none | 1,236, 1,276, 1,288; none |
 
 The target is no failure at `COMMIT`, and 0.5% at statements. The next table has all patterns at `b6b7227`, with `--clients 2,8,32 --duration 2s`, in
-one run each on a busy machine. Such short runs mostly measure [admission](../docs/internals/transactions.md#locks), which starts with one block at a time.
+one run each on a busy machine. Such short runs mostly measure [admission](../docs/transactions.md#locks), which starts with one block at a time.
 
 | `baltradb testbed` | Failed blocks | Writers' p99 beside idle readers, ms (target 250) | `tpcb` at 32 clients, per second |
 | --- | --- | --- | --- |
@@ -301,7 +302,7 @@ between query nodes. The bold figures miss the target. This has not been measure
 ## Kinds of runaway
 
 These figures are of `7f2c086`; [the journal](containment.md) has those of the newer kinds.
-`--runaway-kinds all --viral 0 --modes reads --ramp 0s --hold 4s` runs [each kind](../docs/reference/workloads.md#noisy) for 4 s, which includes its
+`--runaway-kinds all --viral 0 --modes reads --ramp 0s --hold 4s` runs [each kind](../docs/workloads.md#noisy) for 4 s, which includes its
 burst. A cell is the highest p99 of three runs, in ms, on the default budget / with `--large-runaway-budget`. The quiet p99 was 5.0 to 5.6
 for first queries and 4.0 to 5.2 for steady databases. No operation of a neighbor failed.
 
@@ -522,7 +523,7 @@ several terms takes at least two round trips.
 
 The `plan-*` features are queries as ORMs write them, on 100,000 tickets with skewed keys. Each has a second form that forces the best known
 plan. The target is twice that plan's request units, and **all 15 meet it once the data is probed**. The first execution also pays for the
-[probes](../docs/reference/queries.md#probes). Request units are from one run at `789a6dc`, and times from the run of the first table.
+[probes](../docs/queries.md#probes). Request units are from one run at `789a6dc`, and times from the run of the first table.
 
 | Feature | RU: best known | Chosen | First execution | Chosen at `b891bcc` | PostgreSQL, ms | TCP, ms |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -680,7 +681,7 @@ used 98% of its one core. Three generators got 10 to 13 ms at that rate.
 
 ## Efficiency at `9407d36`
 
-The method is that of [the current table](benchmarks-of-release-0-2.md#efficiency), with runs of 5 s. The floors are inherited.
+The method is that of [the current table](../docs/benchmarks.md#efficiency), with runs of 5 s. The floors are inherited.
 
 | CPU per operation, µs | Clients | PostgreSQL | Baseline | `540daa6` | `9407d36` | Floor | Ratio | Target |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -773,7 +774,7 @@ A step, a large runaway budget and 50 runaways were [last measured at `7f2c086`]
 
 ## Kinds of runaway at `8745bd8`
 
-[Each kind](../docs/reference/workloads.md#noisy) runs for 3 s, which includes its burst. These are two runs of `8745bd8` with all five nodes and the
+[Each kind](../docs/workloads.md#noisy) runs for 3 s, which includes its burst. These are two runs of `8745bd8` with all five nodes and the
 generator on six cores of a busy machine, so compare each row with the first. A cell is the p99 in ms, on the default budget / with
 `--large-runaway-budget`. No operation of a neighbor failed.
 

@@ -73,41 +73,3 @@ Prices still differ: an index scan that joins 500 rows costs 44 request units in
 - **Leases on the cache.** With `--read-lease`, a check needs no voter, but still takes its round trip. A read without one needs the leader to know the holders, and commits that wait for them, which this design lacks on purpose.
   The prototype bounds that gain at 62 to 35 µs per read (inherited).
 - **Removing the confirming voter and the send windows.** The check itself uses that voter. Logins, locking reads, and the reads of large or new databases still use both.
-
-## The cache made the app mix worse
-
-One profiled run each on five cores, with 10,000 operations/s, 3 ms to storage and 150 active databases of log-normal size:
-
-| `--read-cache` | CPU µs per operation | Read p50, p99, ms |
-| --- | --- | --- |
-| `auto` | 263 | 14.4, 33.5 |
-| `never` | 237 | 9.9, 19.5 |
-
-There were 8,097 cached reads/s, 3.8 per freshness check, and 1.5 loads/s. A cached read spent 12 µs reading, half of it in `pagetree.Get`, and 11 µs in its check.
-The suspected causes are untested. `runRound` wakes the other reads for the loop's next pass. Rounds are keyed by leader and voter, so three nodes give up to six per pass. `homeReadPeriod` makes the leader's cost grow with the reads.
-
-Scans have another price because the cache ends a read after a time slice, and storage after 750 µs, and each part pays for a request and its seeks again.
-The commit "Price cached reads as storage does, and count a copy against its database's memory limit" brought eleven queries within 9% in one run. The next commit withdraws it:
-its test failed the other run by 42% on the point read, and it is unchecked whether a copy of 200 MB still fits the default memory limit.
-
-It is back. The largest copy is a sixth of the default limit. The failure did not recur in 24 runs, whose 1,920 point reads all cost 1.14 request units, so its cause is still unknown.
-The test compared minimums, which one outlier decides, and now compares first deciles.
-
-## Only viral databases are copied
-
-These are three runs each of [the busy node's benchmark](query-node-tail.md). In the noisy phase, 4,000 of 15,500 operations/s are reads of one database.
-
-| Copies | App mix alone: CPU µs | p50, ms | Noisy phase: CPU µs | App mix p50, ms | Viral reads p50, ms |
-| --- | --- | --- | --- | --- | --- |
-| Every database that repays its load | 329, 309, 286 | 12.5, 7.8, 7.6 | 215, 195, 201 | 15.6, 13.8, 14.0 | 14.6, 13.3, 13.6 |
-| The same; a check's reads join its owner's batch | 325, 280, 272 | 12.4, 7.4, 7.8 | 202, 178, 183 | 18.6, 16.2, 17.0 | 17.5, 15.5, 15.8 |
-| From 1,000 reads/s; they join the batch too | 304, 284, 286 | 8.8, 7.7, 7.7 | 201, 185, 205 | 13.8, 13.1, 13.5 | 13.0, 12.6, 13.5 |
-| None | 298, 281, 292 | 8.1, 7.2, 8.2 | 211, 199, 199 | 12.8, 12.3, 12.4 | 11.7, 11.5, 11.7 |
-
-The first run of the first two rows had the most contention on its host.
-
-- **The cache does not win for the app mix.** It moves work from storage into the event loop, which is the longest queue. On virtual machines it also held 270 to 400 MB per query node.
-- **The default is now 1,000 reads/s on a node,** which is an estimate. It keeps the relief of a viral database's leader. At this load that costs about 1 ms, and the gain in CPU time is within the noise.
-- **Wrong guess:** that the second pass through the loop's queue caused the latency. Reads that join the batch hide the backlog by which the loop starts workers, so the latency rose by a fifth, for 8% less CPU time.
-  That is the commit "Run the reads of a freshness check in its owner's batch", which a later one removes.
-- Rounds are still keyed by leader and voter. With one copy there is one key.

@@ -132,7 +132,7 @@ One run each of `workload restore --megabytes 5,60 --repeats 3` on six cores. Th
 
 So the target of 50 ms is now missed right after a bulk write, by the time of its upload at about 100 MB/s. Restores took the same time within the variation.
 
-On a quiet machine, alternating with the runs in docs/guides/restore.md, `ca9083a` took 2.3 to 10 ms for the snapshot after a load. It cloned 408 MB at 41, 66 and 61 MB/s, and restored it at 40, 60 and 53 MB/s.
+On a quiet machine, alternating with the runs in docs/restore.md, `ca9083a` took 2.3 to 10 ms for the snapshot after a load. It cloned 408 MB at 41, 66 and 61 MB/s, and restored it at 40, 60 and 53 MB/s.
 The figures just before the wait follow.
 
 Three runs of a draft of `0dbebe2` on a quiet 32-core AMD EPYC machine, with three query nodes and `--megabytes 5,400 --repeats 1`:

@@ -43,7 +43,7 @@ got `57P03`,** also through a query node with all its links, and creation ended 
 | Small | 10 with 4 cores | 5 with 8 cores | 3 with 8 cores | 100,000, of which 36,000 active | `42153b7` |
 | Fleet | 80 with 4 cores | 35 with 4 cores and 5 with 8 | 16 with 8 cores | 1.2 million, of which 36,000 active | `42153b7` |
 
-Each has five failure domains. A generator runs this, with the environment of [workloads.md](../docs/reference/workloads.md#several-machines):
+Each has five failure domains. A generator runs this, with the environment of [workloads.md](../docs/workloads.md#several-machines):
 
 ```sh
 baltradb workload fleet --databases 1200000 --step setup --setup-concurrency 384
@@ -134,7 +134,7 @@ The 259-machine cluster lost two machines under load, one of them its first node
 1.9 s. About 30 s later, 18 of its ranges still listed fewer than three reachable replicas.
 
 On 1,000 machines, every generator stopped with `57P03` while creating the million databases. The network had cut three machines off from
-the query nodes but not from most of their peers, which is the likely cause. Query nodes now [relay](../docs/runbooks/README.md) requests in
+the query nodes but not from most of their peers, which is the likely cause. Query nodes now [relay](../docs/operations.md#failures) requests in
 that case, as in the second fault run above; the run on 1,000 machines was not repeated.
 
 ## Cost at moderate load
@@ -171,7 +171,7 @@ At commit `61ad02a`, with 150,000 databases and 7,000 connections:
 The storage nodes have four cores and five failure domains. The query nodes and 16 generators have eight cores. The cluster was balanced within 25 s, at
 18 to 21 replicas per node. The commit is `86347a8`; in the rows marked with an asterisk, the query nodes also have the
 [fixes for two mutex queues](fleet-timeouts.md#mutex-queues-on-the-query-node). No answer was wrong.
-Each generator runs this, with the environment of [workloads.md](../docs/reference/workloads.md#several-machines):
+Each generator runs this, with the environment of [workloads.md](../docs/workloads.md#several-machines):
 
 ```sh
 baltradb workload fleet --databases 1200000 --step setup --setup-concurrency 384
@@ -218,14 +218,3 @@ VMs cannot reach 72 of the others, nor one query node.
 | p50, p99 in ms | App mix: 12, 76. First query: 44, 93. |
 | Nodes that were degraded and emptied within 20 minutes | 3, all on one of the five VMs |
 | Other nodes that were degraded | 3, briefly while the cluster formed, and one of them as slow. None was emptied. |
-
-## 1,413 storage nodes on 500 VMs
-
-This was the first large run with a backup, after the [fixes to background work](background-work.md). [Its figures](../docs/scale.md#1413-storage-nodes-on-500-vms) are a miss.
-
-The VMs with broken links reached each other, and 92 ranges had all their replicas among them. Their leaders saw no broken link, so nothing moved, and six query nodes could reach no replica to relay through.
-Those VMs had consecutive numbers, which may have put them in the same groups; that was not checked. The rehearsal had 27 nodes and no partition, so it could not show this.
-A relay through any storage node that reaches the range would cover the case. It was not built.
-
-The three stores together answered up to about 8,000 requests/s under load, and 950/s when idle. The nodes logged 2 million changes of membership, one per pair.
-One node on a one-core VM kept about 490 descriptors while idle, and the cause was not examined.

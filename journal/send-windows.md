@@ -60,60 +60,4 @@ A prototype ran the storage node's accepted connections as coroutines of one pol
 
 It gained nothing, and was not kept. The network became slower during the second series, so the latencies say little.
 
-## A send period for the event loop's requests
-
-### Problem
-
-The event loop sent its storage requests after every batch, about 1,000 times a second. Each such write wakes the leader and its confirming voter, and a write with a commit starts a
-Raft round with two log syncs. In one cell at 6,500 operations/s, an operation made 2.6 write calls, of which 1.15 answer clients.
-
-### Options
-
-Three storage nodes and one query node, 3 ms apart, shared six cores of a busy machine with the generator. `workload fleet --databases 1200 --active-percent 75 --connections 3200 --steer` ran once per rate,
-and a switch in shared memory chose a variant at random for each turn of 0.5 s. The figures are medians of 16 turns at 6,500/s, and of 10 at 10,000/s.
-
-| Variant | CPU µs per operation at 6,500/s | Write calls | CPU µs at 10,000/s | Write calls |
-| --- | --- | --- | --- | --- |
-| A write per batch | 281 | 2.58 | 204 | 1.87 |
-| **Requests every 2.25 ms** (2 ms at 10,000/s) | 261 | 1.94 | 203 | 1.76 |
-| Requests every 3 ms | 252 | 1.90 | 207 | 1.69 |
-| Polls every 1.5 ms, in place of 0.75 | 262 | 2.19 | 208 | 1.85 |
-| Both of the last two | 246 | 1.83 | | |
-
-At 10,000/s the one worker was saturated, so its batches already took 1.6 ms.
-
-### Decisions
-
-- **The period is three polls, or three quarters of the round trip.** A statement's next request then leaves two periods after its last, or 4.5 ms at 3 ms. With a period of one round trip it would take 6 ms.
-- **Slower polls were rejected,** because they delay each step of a login.
-- **Logins and a session's first reads do not wait.** They take the waiting requests along.
-- **Commits and locking reads wait too.** Nearly every batch has one, so exempting them would leave no period. A block holds its locks about 0.75 ms longer per statement.
-  The batches of a hot row run outside the loop, and do not wait.
-
-### On a separate machine
-
-Three cells ran at once on ten cores each, for 15 s after a warm-up of 18 s, in three alternating runs. The host was overcommitted during the first. The read cache no longer served these databases, and busy batches were shorter.
-The later commit also has the prefetches of [cache-misses.md](cache-misses.md#in-the-event-loop) and a [larger memtable](write-cost.md#write-amplification-of-small-writes), which was then removed.
-
-| Load, round trip | Commit | CPU µs per operation | Write calls | Read by key, p50 ms | First query, p99 ms |
-| --- | --- | --- | --- | --- | --- |
-| 10,000/s, 3 ms | Without | 318, 270, 247 | 2.25, 2.20, 2.15 | 7.1, 6.8, 7.0 | 23.6, 17.9, 18.2 |
-| | With | 270, 266, 236 | 1.83, 1.82, 1.79 | 8.3, 8.3, 8.8 | 18.7, 18.9, 18.6 |
-| 6,500/s, 3 ms | Without | 337, 299, 279 | 2.27, 2.41, 2.50 | 7.9, 6.8, 6.3 | 23.8, 17.8, 16.4 |
-| | With | 276, 298, 268 | 1.96, 2.01, 1.96 | 8.5, 8.6, 8.3 | 18.8, 19.1, 18.2 |
-| 10,000/s, 0.4 ms, where the loop is off | Without | 397, 394, 364 | 2.99, 3.52, 3.61 | 2.6, 1.9, 1.7 | 21.0, 8.2, 8.0 |
-| | With | 389, 395, 372 | 3.05, 3.17, 3.54 | 2.1, 2.0, 1.8 | 10.9, 9.7, 9.6 |
-
-**This misses the targets of 170 µs and 1.6 write calls.** In the two undisturbed runs, the period saved a fifth of the write calls but at most 4% of the CPU time, and added 1.8 ms to a read.
-It stays for the packets, which on VMs cost CPU time outside the nodes.
-
-### No older mechanism became redundant
-
-| Turned off in one steered cell | With it | Without it |
-| --- | --- | --- |
-| The send window at 1,500/s, where the loop is off | 787 µs, 5.1 write calls | 916 µs, 7.1 |
-| The leader's [deferred log write](raft-log.md#fewer-syncs-and-wake-ups-across-a-network) at 3,000/s; the primary's share | 131 µs | 139 µs |
-
-The loop in place of the window at 1,500/s took 724 and 757 µs against 889 and 795, but a read's p50 rose from 4.7 to 6.2 ms, so its threshold is unchanged.
-At 0.4 ms and 10,000/s, the loop with polls every 250 µs took 284, 264 and 255 µs against 288, 277 and 304 on a busy machine. In the quietest pair a read's p50 rose from 2.7 to 4.5 ms, so it stays off there.
-The ping window serves fast networks, and the leader's batched confirmations serve connections that are not steered. Neither was measured again.
+While the [event loop](event-loop.md) is on, its paced polls replace the window for its sessions.

@@ -54,7 +54,7 @@ value, and a persistent tree would have slowed every read. Neither was built.
 
 ## What remains
 
-The manual lists the [statements that take quadratic time](../docs/reference/queries.md#statements-that-take-quadratic-time).
+The manual lists the [statements that take quadratic time](../docs/queries.md#statements-that-take-quadratic-time).
 
 | Statement | Growth | PostgreSQL |
 | --- | --- | --- |

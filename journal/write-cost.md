@@ -54,30 +54,6 @@ Rounds had saved about 5% of storage's CPU time, which was within the noise over
 | `O_DIRECT` for the log, in a C program with io_uring | 38 to 67 µs of process time per sync against 45 to 134. The kernel's flush moves out of the process, where it was not found and so not counted, and the submission can block. |
 | Fewer allocations in Raft | The library allocates each field of its messages. Only fewer entries avoid that. |
 
-## Write amplification of small writes
-
-On ten storage VMs with 2.5 GB each, compactions took 19% of the storage nodes' samples, or 27 µs per operation. A flush of small writes spans all rows, so every fourth flush rewrites the whole base level.
-
-One node ran the app mix at 9,000/s for 130 s on 340 MB, with the memtable, the base level and the table files at a quarter of their sizes. The table gives the unscaled settings, and has one run each.
-
-| Memtable, `L0CompactionThreshold` | 32 MiB, 8 | 32 MiB, 16 | 64 MiB, 16 | 128 MiB, 8 |
-| --- | --- | --- | --- | --- |
-| Bytes that compactions write per flushed byte | 8.0 | 6.7 | 5.0 | 4.8 |
-| Sublevels | 3 | 7 | 7 | 3 |
-
-Sublevels cost every read a seek, so commit 905d20a7 raised the memtable to 128 MiB on large nodes.
-In one further pair of simultaneous runs at 7,000/s, the node used 124 s of CPU time with the first variant and 121 s with the last. The deeper skiplist takes back most of the
-saving on a leader, which also searches it for reads. Followers were not measured.
-
-**It was removed again, because it lengthened the tail.** One cell with small databases ran at 10,000/s for 38 s on a separate machine, in three alternating runs. The host was overcommitted during the first.
-
-| Memtable | Read by key at 0.4 ms, p99.9 in ms | Its maximum | CPU µs per operation at 3 ms, two cells |
-| --- | --- | --- | --- |
-| **32 MiB** | 20.4, 6.0, 7.0 | 29, 17, 15 | 281, 237, 228; 280, 237, 224 |
-| 128 MiB | 22.0, 12.5, 11.1 | 51, 43, 34 | 260, 238, 229; 255, 239, 233 |
-
-The cause of the stall was not found. At 3 ms it did not stand out. A smaller base level was not tried.
-
 ## Write amplification of loads
 
 One run each of `workload volume --step setup --databases 600 --viral-mib 20` on one storage node. The log had 30 segments, or 1.0 GB, in each.
@@ -86,5 +62,5 @@ One run each of `workload volume --step setup --databases 600 --viral-mib 20` on
 | --- | --- | --- | --- | --- | --- |
 | Tables written, GB | 4.14 | 3.66 | 3.43 | 3.29 | 3.13 |
 
-Of the first, rows were 2.1 GB, logged chunks 1.2 GB and staged chunks 0.4 GB. No setting saves over a fifth of all bytes, and each costs memory or reads.
+Of the first, rows were 2.1 GB, logged chunks 1.2 GB and staged chunks 0.4 GB. No setting saves over a fifth of all bytes, and each costs memory or reads, so none was changed.
 Halving needs fewer copies: a staged chunk would have to serve as the logged one, outside the LSM tree. That was not built.

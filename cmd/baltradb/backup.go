@@ -99,7 +99,6 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	store.EnableReadRetries()
 	target, err := c.connectToTarget(ctx)
 	if err != nil {
 		return err

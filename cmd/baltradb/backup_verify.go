@@ -58,7 +58,6 @@ func (c *verifyBackupCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer store.Close()
-	store.EnableReadRetries()
 	clusterID, err := selectSourceCluster(ctx, store, c.BackupURL, c.SourceCluster, "")
 	if err != nil {
 		return err

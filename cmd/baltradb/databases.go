@@ -19,7 +19,6 @@ type databaseCommands struct {
 	Statements listStatementsCommand  `cmd:"" help:"List a database's most expensive recent statements."`
 	Isolate    isolateDatabaseCommand `cmd:"" help:"Give a database ranges of its own."`
 	Check      checkIndexesCommand    `cmd:"" help:"Compare a database's indexes with their tables."`
-	Import     importCommand          `cmd:"" help:"Copy one or many PostgreSQL databases, and verify the copies."`
 
 	Snapshot snapshotCommands       `cmd:"" help:"Create, list and delete snapshots."`
 	Restore  restoreDatabaseCommand `cmd:"" help:"Restore a database to a snapshot or a time. The replaced state becomes a snapshot."`

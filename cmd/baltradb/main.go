@@ -29,7 +29,6 @@ type commandLine struct {
 	Node    nodeCommands     `cmd:"" group:"Operate a cluster" help:"List and drain nodes."`
 	Range   rangeCommands    `cmd:"" group:"Operate a cluster" help:"List and check ranges."`
 	Upgrade upgradeCommands  `cmd:"" group:"Operate a cluster" help:"Show the versions of the nodes, and finalize an upgrade."`
-	Token   tokenCommands    `cmd:"" group:"Operate a cluster" help:"Manage scoped tokens of the admin API."`
 	Status  statusCommand    `cmd:"" group:"Operate a cluster" help:"Count databases and ranges."`
 	Top     topCommand       `cmd:"" group:"Operate a cluster" help:"Show the nodes and the busiest databases, live."`
 

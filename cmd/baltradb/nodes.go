@@ -69,7 +69,6 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		if err != nil {
 			return err
 		}
-		security.RegisterMetrics(registry)
 		mux := http.NewServeMux()
 		admin.RegisterMonitoring(mux, registry, listTokens, func() error { return (*checkHealth.Load())() })
 		group.Go(func() error { return security.ServeHTTP(ctx, listener, mux, logger) })
@@ -105,18 +104,14 @@ type queryCommand struct {
 	AffinityPorts admin.PortRange `placeholder:"FIRST-LAST" help:"Give each database one of these ports in its connection URI, so that a load balancer can send it to a few nodes."`
 	HTTPListen    string          `name:"http-listen" default:"127.0.0.1:5433" placeholder:"ADDR" help:"Address for the Neon endpoints, the admin API and metrics. Default: ${default}."`
 	AdminListen   string          `placeholder:"ADDR" help:"Separate address for the admin API and metrics."`
-	DrainTimeout  time.Duration   `placeholder:"DURATION" help:"After SIGTERM, fail /healthz but keep serving until the clients have closed their connections, for at most this long. Default: 0."`
 	nodeFlags
 	GeneratedPasswordIterations uint16         `placeholder:"N" help:"PBKDF2 iterations for generated passwords. Some drivers reject fewer than the default, 4096."`
 	EventLoop                   eventloop.Mode `default:"auto" enum:"auto,always,never" help:"When to run statements in batches, which saves CPU time and adds 1 to 2 ms: auto (under load, if storage is at least 1 ms away), always or never."`
-	ReadCache                   readcache.Mode `default:"auto" enum:"auto,always,never" help:"Which small databases to copy into memory: auto (those with 1,000 reads per second), always (every one that is read, for tests) or never."`
+	ReadCache                   readcache.Mode `default:"auto" enum:"auto,always,never" help:"Which small databases to copy into memory: auto (those whose reads repay it), always (every one that is read, for tests) or never."`
 	DisableRowBatching          bool           `hidden:"" help:"Commit each update of a contended row by itself, to measure what batching gains."`
 }
 
 func (c *queryCommand) Run(ctx context.Context) error {
-	if c.DrainTimeout < 0 {
-		return fmt.Errorf("--drain-timeout is %v, expected at least 0", c.DrainTimeout)
-	}
 	logger := c.makeLogger()
 	security, err := c.loadSecurity(logger)
 	if err != nil {
@@ -137,7 +132,6 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		AffinityPorts:      c.AffinityPorts,
 		DisableRowBatching: c.DisableRowBatching,
 		HTTPAddress:        c.HTTPListen,
-		DrainTimeout:       c.DrainTimeout,
 		AdminAddress:       c.AdminListen,
 		FailureDomain:      c.FailureDomain,
 		// The rest is for caches, connections and garbage.

@@ -55,7 +55,7 @@ func (i *updateInput) Resolve(huma.Context) []error {
 }
 
 func (s *server) registerDatabaseOperations() {
-	register(s.api, route{method: http.MethodPost, path: "/v1/databases", id: createDatabaseOperation,
+	register(s.api, route{method: http.MethodPost, path: "/v1/databases", id: "create-database",
 		summary: "Create a database, empty or as a copy", status: http.StatusCreated, timeout: copyTimeout}, s.createDatabase)
 	register(s.api, route{method: http.MethodGet, path: "/v1/databases", id: "list-databases",
 		summary: "List databases"}, s.listDatabases)
@@ -63,7 +63,7 @@ func (s *server) registerDatabaseOperations() {
 		summary: "Get a database's budget and usage"}, s.getDatabase)
 	register(s.api, route{method: http.MethodPatch, path: databasePath, id: "update-database",
 		summary: "Change a database's budget, passwords, suspension or delete protection"}, s.updateDatabase)
-	register(s.api, route{method: http.MethodDelete, path: databasePath, id: deleteDatabaseOperation,
+	register(s.api, route{method: http.MethodDelete, path: databasePath, id: "delete-database",
 		summary: "Delete a database"}, s.deleteDatabase)
 	register(s.api, route{method: http.MethodGet, path: databasePath + "/statements", id: "list-statements",
 		summary: "List a database's most expensive statements on this query node"}, s.listStatements)
@@ -75,14 +75,7 @@ func (s *server) createDatabase(ctx context.Context, input *createInput) (_ *bod
 	name, settings := input.Body.Name, convertSettings(input.Body.DatabaseSettings)
 	var header kv.Header
 	var password string
-	addAuditFields(ctx, "database", fmt.Sprintf("%.64s", name), "settings", listSettingNames(input.Body.DatabaseSettings))
-	source := input.Body.Source
-	if source != nil {
-		addAuditFields(ctx, "source", fmt.Sprintf("%.64s", source.Database))
-	}
-	if token := getScopedToken(ctx); token != nil {
-		header, password, err = s.createScopedClone(ctx, token, input.Body)
-	} else if source != nil {
+	if source := input.Body.Source; source != nil {
 		header, password, err = s.Tenants.CloneDatabase(ctx, name, settings, source.Database, tenant.RestorePoint(source.RestorePoint))
 	} else {
 		header, password, err = s.Tenants.CreateDatabase(ctx, name, settings)
@@ -124,10 +117,6 @@ func (s *server) getDatabase(ctx context.Context, input *nameInput) (*body[admin
 }
 
 func (s *server) updateDatabase(ctx context.Context, input *updateInput) (*body[adminapi.Database], error) {
-	addAuditFields(ctx, "settings", listSettingNames(input.Body))
-	if err := authorizeSettings(ctx, input.Body); err != nil {
-		return nil, err
-	}
 	header, err := s.Tenants.UpdateDatabase(ctx, input.Name, convertSettings(input.Body))
 	if err != nil {
 		return nil, err

@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"log/slog"
 	"net/http"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
-	"github.com/baltra/baltradb/internal/admin/tokens"
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
@@ -31,11 +29,8 @@ type Config struct {
 	Tenants     *tenant.Service
 	Control     *control.Client
 	BackupStore *backup.ClusterStore
-	// ListTokens returns the admin tokens, which authorize every request.
+	// ListTokens returns the tokens that authorize requests.
 	ListTokens func() []string
-	Tokens     *tokens.Store
-	// Logger receives the audit records.
-	Logger *slog.Logger
 	// ListStatements returns a database's most expensive statements on this node.
 	ListStatements func(name string, incarnation kv.Version) []adminapi.Statement
 	// CheckIndexes describes each index of a database that differs from its table.
@@ -64,7 +59,7 @@ type pageInput struct {
 	After string `query:"after" doc:"The next field of the previous page."`
 }
 
-// RegisterAPI adds the /v1 routes, which need a token, and the OpenAPI document, which does not.
+// RegisterAPI adds the /v1 routes, which need the admin token, and the OpenAPI document, which does not.
 func RegisterAPI(mux *http.ServeMux, config Config) {
 	apiConfig := huma.DefaultConfig("baltradb admin API", "1")
 	// The default documentation page loads scripts from a third party, and the default hook adds fields to responses.
@@ -74,7 +69,6 @@ func RegisterAPI(mux *http.ServeMux, config Config) {
 
 	apiMux := http.NewServeMux()
 	s := &server{Config: config, api: humago.New(apiMux, apiConfig)}
-	s.api.UseMiddleware(s.auditStart, s.authorize)
 	s.registerDatabaseOperations()
 	s.registerBudgetOperations()
 	s.registerRestoreOperations()
@@ -82,11 +76,10 @@ func RegisterAPI(mux *http.ServeMux, config Config) {
 	s.registerClusterOperations()
 	s.registerRecoveryOperations()
 	s.registerUpgradeOperations()
-	s.registerTokenOperations()
 
 	mux.Handle("GET /openapi.json", apiMux)
 	mux.Handle("GET /openapi.yaml", apiMux)
-	mux.Handle("/v1/", s.auditResults(s.authenticate(assumeJSON(ReportUnknownRoutes(apiMux)))))
+	mux.Handle("/v1/", requireToken(config.ListTokens, assumeJSON(ReportUnknownRoutes(apiMux))))
 }
 
 // route describes an operation. A zero status means 200, or 204 without a body; a zero timeout means defaultTimeout.
@@ -110,24 +103,20 @@ func register[Input, Output any](api huma.API, r route, handle func(context.Cont
 }
 
 // convertError maps err to a problem document. Whatever is not known to have had no effect becomes a 503.
-func convertError(err error) huma.StatusError {
-	problem, isProblem := errors.AsType[huma.StatusError](err)
+func convertError(err error) error {
+	_, isProblem := errors.AsType[huma.StatusError](err)
 	switch {
 	case isProblem:
-		return problem
-	case errors.Is(err, kv.ErrNameReused):
-		return huma.Error403Forbidden(err.Error())
+		return err
 	case errors.Is(err, tenant.ErrInvalidArgument), errors.Is(err, kv.ErrBeforeHistory), errors.Is(err, kv.ErrHistoryGap),
 		errors.Is(err, kv.ErrHistoryMissing):
 		return huma.Error400BadRequest(err.Error())
 	case errors.Is(err, kv.ErrDatabaseNotFound), sqlstate.HasCode(err, sqlstate.DatabaseDropped):
 		return huma.Error404NotFound(kv.ErrDatabaseNotFound.Error())
-	case errors.Is(err, control.ErrNodeNotFound), errors.Is(err, control.ErrRangeNotFound), errors.Is(err, control.ErrNoRecovery), errors.Is(err, kv.ErrSnapshotNotFound),
-		errors.Is(err, tokens.ErrNotFound):
+	case errors.Is(err, control.ErrNodeNotFound), errors.Is(err, control.ErrRangeNotFound), errors.Is(err, control.ErrNoRecovery), errors.Is(err, kv.ErrSnapshotNotFound):
 		return huma.Error404NotFound(err.Error())
 	case errors.Is(err, kv.ErrDatabaseExists), errors.Is(err, control.ErrRecoveryRefused), errors.Is(err, kv.ErrDeleteProtected), errors.Is(err, control.ErrUpgradeIncomplete),
-		errors.Is(err, kv.ErrLoadAborted), errors.Is(err, kv.ErrTooManySnapshots), errors.Is(err, tenant.ErrSourceChanged), errors.Is(err, tenant.ErrNoHistory),
-		errors.Is(err, tokens.ErrTooManyClones):
+		errors.Is(err, kv.ErrLoadAborted), errors.Is(err, kv.ErrTooManySnapshots), errors.Is(err, tenant.ErrSourceChanged), errors.Is(err, tenant.ErrNoHistory):
 		return huma.Error409Conflict(err.Error())
 	case errors.Is(err, kv.ErrDiskFull):
 		return huma.NewError(http.StatusInsufficientStorage, err.Error())

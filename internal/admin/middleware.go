@@ -20,34 +20,19 @@ func writeProblem(writer http.ResponseWriter, status int, detail string) {
 	_ = json.NewEncoder(writer).Encode(huma.NewError(status, detail))
 }
 
-// getBearerToken returns the empty string if request has none.
-func getBearerToken(request *http.Request) string {
-	scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
-	if !strings.EqualFold(scheme, "Bearer") {
-		return ""
-	}
-	return token
-}
-
-func isAdminToken(adminTokens []string, token string) bool {
-	return token != "" && slices.ContainsFunc(adminTokens, func(expected string) bool {
-		return subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
-	})
-}
-
-func writeUnauthorized(writer http.ResponseWriter) {
-	writer.Header().Set("WWW-Authenticate", "Bearer")
-	writeProblem(writer, http.StatusUnauthorized, "the Authorization header does not hold the admin token, or a scoped token that is valid here, as a bearer token")
-}
-
 // requireToken passes on the requests that carry one of the admin tokens.
 func requireToken(listTokens func() []string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if isAdminToken(listTokens(), getBearerToken(request)) {
-			next.ServeHTTP(writer, request)
-		} else {
-			writeUnauthorized(writer)
+		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
+		isCorrect := slices.ContainsFunc(listTokens(), func(expected string) bool {
+			return subtle.ConstantTimeCompare([]byte(token), []byte(expected)) == 1
+		})
+		if !isCorrect || token == "" || !strings.EqualFold(scheme, "Bearer") {
+			writer.Header().Set("WWW-Authenticate", "Bearer")
+			writeProblem(writer, http.StatusUnauthorized, "the Authorization header does not hold the admin token as a bearer token")
+			return
 		}
+		next.ServeHTTP(writer, request)
 	})
 }
 

@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
@@ -12,9 +11,6 @@ import (
 	"github.com/baltra/baltradb/internal/process"
 )
 
-// ErrDraining is the health of a node that works, but should get no new connections.
-var ErrDraining = errors.New("the node is stopping")
-
 // RegisterHealthCheck adds /healthz. listTokens returns nothing until the node has joined its cluster and serves. checkHealth, unless
 // it is nil, says why the node should get no clients.
 func RegisterHealthCheck(mux *http.ServeMux, listTokens func() []string, checkHealth func() error) {
@@ -24,11 +20,7 @@ func RegisterHealthCheck(mux *http.ServeMux, listTokens func() []string, checkHe
 			return
 		}
 		if checkHealth != nil {
-			if err := checkHealth(); errors.Is(err, ErrDraining) && request.URL.Query().Has("load") {
-				// This status fails a load balancer's check, but deploy/haproxy.lua leaves the node's connections open.
-				writeProblem(writer, http.StatusGone, err.Error())
-				return
-			} else if err != nil {
+			if err := checkHealth(); err != nil {
 				writeProblem(writer, http.StatusServiceUnavailable, err.Error())
 				return
 			}

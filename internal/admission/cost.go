@@ -55,6 +55,3 @@ var DefaultBudget = Budget{RUPerSecond: 1000, BurstRU: 100_000, MaxStorageSize: 
 
 // The autoscaling limits that a new cluster adds to DefaultBudget.
 const DefaultMaxRUPerSecond, DefaultAutoscaleRUPerDay = 200_000, 500_000_000
-
-// MaxReplyCost is the reading per reply of storage. It includes a cost per byte, so it also bounds the reply's size.
-const MaxReplyCost = Cost(750 * time.Microsecond)

@@ -19,8 +19,6 @@ const (
 	storageBusyDelay, probeInterval = 3 * time.Millisecond, 25 * time.Millisecond
 	// admittedPerProcessor statements pass in each round. Fewer leave processors idle, and more delay a light tenant.
 	admittedPerProcessor = 8
-	// maxRoundFactor bounds the growth of rounds that leave a processor idle.
-	maxRoundFactor = 16
 	// A statement counts once more for each weightCost of its tenant's previous one, up to maxWeight, to keep rounds short.
 	weightCost, maxWeight = Cost(100 * time.Microsecond), 4
 	// A storage request is shed when it has waited for maxQueueTime, or a statement for statementQueueTimeout, and for
@@ -130,7 +128,7 @@ type gateWaiter struct {
 	round    int
 }
 
-// QueueIfSaturated is WaitForAdmission for a storage node, whose requests must not block. It returns false if the first request
+// QueueIfSaturated is WaitForTurn for a storage node, whose requests must not block. It returns false if the first request
 // of a transaction, which has arrived at now, may run at once.
 func (s *Scheduler) QueueIfSaturated(share *Share, work GatedWork, now time.Duration) bool {
 	if next := s.gate.nextProbeTime.Load(); s.gate.isProbed && int64(now) >= next && s.gate.nextProbeTime.CompareAndSwap(next, int64(now+probeInterval)) {
@@ -209,30 +207,18 @@ func (s *Scheduler) closeGateIfBusy(maxDelay time.Duration) {
 	}
 	start := s.clock.Now()
 	s.yield()
-	if s.clock.Now()-start > maxDelay && !s.hasIdleProcessor() {
+	if s.clock.Now()-start > maxDelay {
 		s.closeGate()
 	}
 }
 
 func (s *Scheduler) closeGate() {
 	if s.gate.isClosed.CompareAndSwap(false, true) {
-		go s.dispatchRounds()
-	}
-}
-
-// dispatchRounds runs until the gate opens. A round's duration includes the wake-ups of threads, which take milliseconds on a busy
-// virtual machine. So rounds double while they leave a processor idle, or their size would bound the node's throughput.
-func (s *Scheduler) dispatchRounds() {
-	for factor := 1; ; {
-		s.yield()
-		if s.hasIdleProcessor() {
-			factor = min(2*factor, maxRoundFactor)
-		} else {
-			factor = max(1, factor/2)
-		}
-		if !s.gate.dispatchRound(factor*admittedPerProcessor*s.getProcessorCount(), s.clock.Now()) {
-			return
-		}
+		go func() {
+			for s.yield(); s.gate.dispatchRound(admittedPerProcessor*s.getProcessorCount(), s.clock.Now()); {
+				s.yield()
+			}
+		}()
 	}
 }
 

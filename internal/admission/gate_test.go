@@ -124,7 +124,7 @@ func TestGateAsksForUnusedProcessorsBeforeItSheds(t *testing.T) {
 func waitForNewTurn(ctx context.Context, meter *Meter) error {
 	meter.Start(ctx)
 	defer meter.Stop()
-	return meter.WaitForAdmission()
+	return meter.WaitForTurn()
 }
 
 func TestFullSlotQueueShedsOnlyTenantsThatWaitInIt(t *testing.T) {

@@ -14,7 +14,7 @@ const statementQueueTimeout = 500 * time.Millisecond
 var errOverloaded = sqlstate.Errorf(sqlstate.InsufficientResources, "query node is overloaded").
 	WithHint("The statement has not run. Retry it after a short delay.")
 
-// IsSaturated reports whether WaitForAdmission may have to wait.
+// IsSaturated reports whether WaitForTurn may have to wait.
 func (m *Meter) IsSaturated() bool {
 	if m.watch.coroutine != nil && m.watch.coroutine.IsLoopOverloaded() {
 		m.scheduler.closeGate()
@@ -26,9 +26,9 @@ func (m *Meter) isInFullSlotQueue() bool {
 	return m.scheduler.isSlotQueueFull.Load() && m.share.isWaitingForSlot.Load()
 }
 
-// WaitForAdmission precedes the first statement of a transaction. On a saturated node it waits behind other tenants' statements,
+// WaitForTurn precedes the first statement of a transaction. On a saturated node it waits behind other tenants' statements,
 // and on an overloaded one it may return SQLSTATE 53000. After a success it does nothing until EndTurn or Stop.
-func (m *Meter) WaitForAdmission() (err error) {
+func (m *Meter) WaitForTurn() (err error) {
 	switch {
 	case m.hasTurn || !m.IsSaturated():
 	case !m.hasSlot:

@@ -111,9 +111,6 @@ func (a *MemoryAccount) Release(size int64) {
 // ReserveAllocated takes size bytes that are already in use, even beyond the limit, at which later reservations fail.
 func (a *MemoryAccount) ReserveAllocated(size int64) { a.Release(-size) }
 
-// GetLimit returns the bytes that the account can hold.
-func (a *MemoryAccount) GetLimit() int64 { return a.limit }
-
 // GetUsed returns the reserved bytes.
 func (a *MemoryAccount) GetUsed() int64 { return a.used.Load() }
 

@@ -24,11 +24,9 @@ type Scheduler struct {
 	clock             clock.Clock
 	getProcessorCount func() int
 	// yield lets the requests that have arrived run first. In a simulation, where nothing may block, it does nothing.
-	yield func()
-	// hasIdleProcessor distinguishes a slow wake-up of a thread from saturation.
-	hasIdleProcessor func() bool
-	gate             gate
-	credit           credit
+	yield  func()
+	gate   gate
+	credit credit
 	// isSlotQueueFull is set while more than maxTenantsPerSlot tenants wait for each slot.
 	isSlotQueueFull atomic.Bool
 
@@ -74,17 +72,14 @@ type Share struct {
 
 // NewScheduler returns a scheduler for processorCount simulated processors. It never yields.
 func NewScheduler(source clock.Clock, processorCount int) *Scheduler {
-	scheduler := &Scheduler{clock: source, getProcessorCount: func() int { return processorCount }, yield: func() {}, hasIdleProcessor: func() bool { return false }}
+	scheduler := &Scheduler{clock: source, getProcessorCount: func() int { return processorCount }, yield: func() {}}
 	scheduler.resize()
 	return scheduler
 }
 
 // NewProcessScheduler returns a scheduler that follows this process's GOMAXPROCS.
 func NewProcessScheduler() *Scheduler {
-	return &Scheduler{
-		clock: clock.System, getProcessorCount: func() int { return runtime.GOMAXPROCS(0) }, yield: Yield, hasIdleProcessor: hasIdleProcessor,
-		gate: gate{isProbed: true},
-	}
+	return &Scheduler{clock: clock.System, getProcessorCount: func() int { return runtime.GOMAXPROCS(0) }, yield: Yield, gate: gate{isProbed: true}}
 }
 
 // hasSlotQueue is set when work waits for a slot of any scheduler.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"io"
-	"math/rand/v2"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -20,8 +19,6 @@ const (
 	// It starts after firstVerificationDelay, and rests for minVerificationPause between two passes. Each segment of the manifest adds
 	// listedSegmentPause, so that the rate of its listings does not grow with the cluster.
 	firstVerificationDelay, minVerificationPause, listedSegmentPause = time.Minute, 10 * time.Minute, time.Second
-	// The first passes of the nodes are spread over firstVerificationSpacing per node, since each lists the logs of all.
-	firstVerificationSpacing = time.Second
 	// A pass starts at one of verificationPartCount positions in the key space.
 	verificationPartCount = 4096
 )
@@ -30,28 +27,19 @@ const (
 func (u *Uploader) verifyPeriodically(ctx context.Context) {
 	store := u.config.Store.SelectCluster(u.config.Store.clusterID)
 	store.bucket, store.requestedSize = throttledBucket{bucket: store.bucket, limiter: rate.NewLimiter(verifiedSizePerSecond, verificationBurstSize)}, semaphore.NewWeighted(maxRequestedSize)
-	if !u.waitForVerificationRequest(ctx, firstVerificationDelay) {
-		// A starting node does not know the other nodes yet.
-		u.waitForVerificationRequest(ctx, rand.N(1+time.Duration(u.config.CountNodes())*firstVerificationSpacing))
-	}
-	for ctx.Err() == nil {
+	for pause := firstVerificationDelay; ; {
+		select {
+		case <-time.After(pause):
+		case <-u.maintenance.verificationRequests:
+		case <-ctx.Done():
+			return
+		}
 		segmentCount, err := u.verifyLedSpans(ctx, store)
 		if err != nil {
 			u.reportFailure(ctx, err)
 		}
-		u.waitForVerificationRequest(ctx, minVerificationPause+time.Duration(segmentCount)*listedSegmentPause)
+		pause = minVerificationPause + time.Duration(segmentCount)*listedSegmentPause
 	}
-}
-
-// waitForVerificationRequest returns false after timeout, or when ctx ends.
-func (u *Uploader) waitForVerificationRequest(ctx context.Context, timeout time.Duration) bool {
-	select {
-	case <-u.maintenance.verificationRequests:
-		return true
-	case <-time.After(timeout):
-	case <-ctx.Done():
-	}
-	return false
 }
 
 // verifyLedSpans omits the keys whose checkpoint is due.
@@ -75,10 +63,9 @@ func (u *Uploader) verifyLedSpans(ctx context.Context, store *Store) (segmentCou
 		return 0, err
 	}
 	v := store.newVerification()
-	v.observeRepairs = func(defectCount int, firstDefect string) {
+	v.observeRepairs = func(defectCount int) {
 		u.maintenance.damageCount.Add(int64(defectCount))
-		u.config.Logger.Error("the backup store has lost or corrupted objects, so their databases are uploaded again; `backup verify` lists the lost history",
-			"defect_count", defectCount, "first_defect", firstDefect)
+		u.config.Logger.Error("the backup store has lost or corrupted objects, so their databases are uploaded again; `backup verify` lists the lost history", "defect_count", defectCount)
 	}
 	// A pass can take days, so a node that restarts must not always begin with the same keys.
 	var parts []keys.Span

@@ -112,25 +112,11 @@ func (c *ClusterStore) startWrite(ctx context.Context, key string) (*clusterWrit
 	write := &clusterWrite{ctx: ctx, cluster: c, key: key}
 	return write, c.runInEpoch(ctx, func(setting Setting, stores []*Store) error {
 		write.setting, write.stores = setting, stores
-		for _, store := range stores {
-			if _, isDirectory := store.bucket.(*directoryBucket); isDirectory {
-				if err := store.checkMounted(ctx, setting); err != nil {
-					return err
-				}
-			}
-		}
-		return nil
+		return checkEpochs(ctx, setting, slices.DeleteFunc(slices.Clone(stores), func(store *Store) bool {
+			_, isDirectory := store.bucket.(*directoryBucket)
+			return !isDirectory
+		}))
 	})
-}
-
-// checkMounted is checkEpoch. Before the first Setting, it requires an identity of the cluster instead.
-func (s *Store) checkMounted(ctx context.Context, setting Setting) error {
-	if setting.Epoch != 0 {
-		return s.checkEpoch(ctx, setting)
-	} else if ids, err := s.listStoreIDs(ctx); err != nil || len(ids) > 0 {
-		return err
-	}
-	return errNoSetting
 }
 
 // confirmWrite follows the change. If the epoch has ended meanwhile, the copy may have missed the key, so it is copied here.

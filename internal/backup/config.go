@@ -41,8 +41,6 @@ type Config struct {
 	Logger      *slog.Logger
 	// AskWitnesses asks some other storage nodes about their store. By default there are none.
 	AskWitnesses func(context.Context, control.StoreQuery) []control.StoreReport
-	// CountNodes returns the number of live storage nodes. By default it is zero.
-	CountNodes func() int
 	// SaveReplicaVersions, if set, is control.Client.SaveReplicaVersions.
 	SaveReplicaVersions func(ctx context.Context, name string) error
 	// ReportCutOff, if set, learns in each round of an Uploader whether other nodes can use the store and this one cannot.
@@ -62,9 +60,6 @@ func (c Config) applyDefaults() *Config {
 	}
 	if c.AskWitnesses == nil {
 		c.AskWitnesses = func(context.Context, control.StoreQuery) []control.StoreReport { return nil }
-	}
-	if c.CountNodes == nil {
-		c.CountNodes = func() int { return 0 }
 	}
 	c.getManifestWriter = sync.OnceValue(func() *manifest.Writer { return c.newManifestWriter(c.Client.GetHashKey(), ordinaryLogPeriodCount) })
 	return &c

@@ -8,14 +8,12 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-const diskVersionPrefix = "disks/"
-
 // diskVersionSize is fixed, so that one request reads the object.
 const diskVersionSize = 32
 
 // makeDiskVersionKey returns disks/CLUSTER/NODE. It is outside clustersPrefix, where a cluster without a backup does not appear.
 func (s *Store) makeDiskVersionKey(nodeID kv.NodeID) string {
-	return fmt.Sprintf("%s%s/%d", diskVersionPrefix, s.clusterID, nodeID)
+	return fmt.Sprintf("disks/%s/%d", s.clusterID, nodeID)
 }
 
 // SaveDiskVersion replaces the value by which a storage node recognizes an old copy of its disk. It has at most

@@ -17,16 +17,9 @@ import (
 
 const duplicateCheckInterval = 250 * time.Millisecond
 
-// maxSharedLinkTime is the link time of the largest inherited backlog that is uploaded within DefaultInterval beside all workers of heldLane.
-const maxSharedLinkTime = 250 * time.Millisecond
-
-var (
-	errDuplicatedExport = errors.New("another node exports the same changes")
-	errPreemptedExport  = errors.New("acknowledged commits of another leadership need the link")
-)
+var errDuplicatedExport = errors.New("another node exports the same changes")
 
 // exportUnlessDuplicated is exportChanges. A large export ends with errDuplicatedExport once another node has finished it.
-// One of unacknowledged commits ends with errPreemptedExport once the node has inherited a larger backlog than maxSharedLinkTime allows.
 func (u *Uploader) exportUnlessDuplicated(ctx context.Context, exported *export) error {
 	if exported.isSmall {
 		return exported.exportChanges(ctx)
@@ -42,14 +35,12 @@ func (u *Uploader) exportUnlessDuplicated(ctx context.Context, exported *export)
 			state, isFound := u.readBackupState(homeKey)
 			if isFound && state.Cursor != first.Cursor {
 				cancel(errDuplicatedExport)
-			} else if exported.isPreemptible && u.node.MustCancelUpload(homeKey, int(float64(u.GetUploadRate())*maxSharedLinkTime.Seconds())) {
-				cancel(errPreemptedExport)
 			}
 		}
 	})
 	err := exported.exportChanges(ctx)
-	if cause := context.Cause(ctx); err != nil && (errors.Is(cause, errDuplicatedExport) || errors.Is(cause, errPreemptedExport)) {
-		return cause
+	if err != nil && errors.Is(context.Cause(ctx), errDuplicatedExport) {
+		return errDuplicatedExport
 	}
 	return err
 }

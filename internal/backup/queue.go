@@ -34,8 +34,6 @@ const (
 	changeLane lane = iota
 	// bulkLane runs what exceeds maxSmallExportSize.
 	bulkLane
-	// heldLane replaces bulkLane for a backlog without an acknowledged commit, so that an inherited backlog does not queue behind it.
-	heldLane
 	imageLane
 	// optionalImageLane runs jobImage.
 	optionalImageLane
@@ -134,9 +132,8 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 	case added.isRunning:
 		added.nextPendingTime = pendingTime
 		if isUrgent {
-			for _, requests := range q.flushRequests {
-				sendSignal(requests)
-			}
+			sendSignal(q.flushRequests[smallWriter])
+			sendSignal(q.flushRequests[bulkWriter])
 		}
 	case becomesUrgent && !q.isPaused:
 		q.enqueueLocked(added, changeLane)
@@ -158,12 +155,6 @@ func (q *jobQueue) expediteJob(key jobKey, pendingTime int64) bool {
 		q.lanes[found.lane].MoveToFront(found.element)
 	}
 	return true
-}
-
-func (q *jobQueue) hasQueuedJobs(source lane) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.lanes[source].Len() > 0
 }
 
 func (q *jobQueue) clearFailureTimes() {
@@ -207,17 +198,6 @@ func (q *jobQueue) startRound() int {
 	return len(q.jobs)
 }
 
-// enqueueChanges queues the jobs of changes that wait for a round, except those that have failed.
-func (q *jobQueue) enqueueChanges() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	for _, waiting := range q.jobs {
-		if !q.isPaused && waiting.kind == jobChanges && !waiting.isRunning && waiting.element == nil && waiting.failureTime < waiting.pendingTime {
-			q.enqueueLocked(waiting, waiting.lane)
-		}
-	}
-}
-
 // pause makes the queued jobs wait for a round.
 func (q *jobQueue) pause() {
 	q.mutex.Lock()
@@ -254,10 +234,7 @@ const (
 	outcomeDone jobOutcome = iota
 	// outcomeHasMore continues at once.
 	outcomeHasMore
-	// outcomeDeferred repeats the job at once, in the same lane.
-	outcomeDeferred
 	outcomeNeedsBulkLane
-	outcomeNeedsHeldLane
 	outcomeNeedsImageLane
 	// outcomeFailed repeats the job in the next round.
 	outcomeFailed
@@ -284,11 +261,9 @@ func (q *jobQueue) finishJob(run job, outcome jobOutcome, now int64) {
 		ended.failureTime = now
 	} else if outcome == outcomeNeedsBulkLane {
 		ended.lane = bulkLane
-	} else if outcome == outcomeNeedsHeldLane {
-		ended.lane = heldLane
 	} else if outcome == outcomeNeedsImageLane {
 		ended.lane = imageLane
-	} else if ended.kind == jobChanges && outcome != outcomeDeferred {
+	} else if ended.kind == jobChanges {
 		ended.lane = changeLane
 	}
 	if !q.isPaused && outcome != outcomeFailed && (outcome != outcomeDone || ended.isUrgent || ended.hasMissedRound) {

@@ -1,9 +1,7 @@
 package backup
 
 import (
-	"bufio"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -29,8 +27,6 @@ type s3Bucket struct {
 	bucket          *blob.Bucket
 	client          *s3.Client
 	name, keyPrefix string
-	reads           readRetrier
-	versions        replacedVersions
 }
 
 // openS3Bucket makes each attempt of a request fail after attemptTimeout without progress.
@@ -77,12 +73,7 @@ func (b *s3Bucket) visitKeys(ctx context.Context, prefix string, isShallow bool,
 		options.Delimiter = "/"
 	}
 	for token := blob.FirstPageToken; len(token) > 0; {
-		var page []*blob.ListObject
-		var nextToken []byte
-		err := b.reads.runRead(ctx, func() (err error) {
-			page, nextToken, err = b.bucket.ListPage(ctx, token, maxListedNameCount, options)
-			return err
-		})
+		page, nextToken, err := b.bucket.ListPage(ctx, token, maxListedNameCount, options)
 		for index := 0; err == nil && index < len(page); index++ {
 			err = visit(listedKey{name: page[index].Key, size: page[index].Size, writeTime: page[index].ModTime})
 		}
@@ -113,39 +104,15 @@ func (b *s3Bucket) deleteUnfinishedUploads(ctx context.Context, prefix string, i
 }
 
 func (b *s3Bucket) getSize(ctx context.Context, key string) (int64, error) {
-	var attributes *blob.Attributes
-	err := b.reads.runRead(ctx, func() (err error) {
-		attributes, err = b.bucket.Attributes(ctx, key)
-		return err
-	})
+	attributes, err := b.bucket.Attributes(ctx, key)
 	if err != nil {
 		return 0, err
 	}
 	return attributes.Size, nil
 }
 
-func (b *s3Bucket) openRange(ctx context.Context, key string, offset, size int64) (body io.ReadCloser, _ error) {
-	err := b.reads.runRead(ctx, func() error {
-		reader, err := b.bucket.NewRangeReader(ctx, key, offset, size, nil)
-		if err != nil {
-			return err
-		}
-		b.recordReadVersion(key, reader)
-		// A rangeReader continues only a response that has made progress, so the first byte belongs to the attempt.
-		buffered := bufio.NewReaderSize(reader, 1)
-		if _, err := buffered.Peek(1); err != nil && !errors.Is(err, io.EOF) {
-			_ = reader.Close()
-			return err
-		}
-		body = bufferedBody{buffered, reader}
-		return nil
-	})
-	return body, err
-}
-
-type bufferedBody struct {
-	io.Reader
-	io.Closer
+func (b *s3Bucket) openRange(ctx context.Context, key string, offset, size int64) (io.ReadCloser, error) {
+	return b.bucket.NewRangeReader(ctx, key, offset, size, nil)
 }
 
 func (b *s3Bucket) deleteKey(ctx context.Context, key string) error { return b.bucket.Delete(ctx, key) }
@@ -159,8 +126,7 @@ func (b *s3Bucket) writeMarker(ctx context.Context, key string) error {
 
 type s3Upload struct {
 	*blob.Writer
-	cancel                context.CancelFunc
-	deleteReplacedVersion func()
+	cancel context.CancelFunc
 }
 
 func (b *s3Bucket) startUpload(ctx context.Context, key string) (upload, error) {
@@ -170,7 +136,7 @@ func (b *s3Bucket) startUpload(ctx context.Context, key string) (upload, error) 
 		cancel()
 		return nil, err
 	}
-	return &s3Upload{Writer: writer, cancel: cancel, deleteReplacedVersion: b.prepareVersionDeletion(ctx, key)}, nil
+	return &s3Upload{Writer: writer, cancel: cancel}, nil
 }
 
 // abort leaves the parts of a large object to the collector.
@@ -185,9 +151,5 @@ func (u *s3Upload) commit() error {
 	defer u.cancel()
 	writer := u.Writer
 	u.Writer = nil
-	if err := writer.Close(); err != nil {
-		return err
-	}
-	u.deleteReplacedVersion()
-	return nil
+	return writer.Close()
 }

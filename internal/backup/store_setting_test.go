@@ -306,20 +306,3 @@ func TestEveryAbandonedStoreIsSealed(t *testing.T) {
 	require.ErrorIs(t, f.openDirectory(f.directory).CheckRestorable(t.Context()), ErrSealedStore)
 	require.Empty(t, f.coordinator.GetSetting().NextURL)
 }
-
-func TestDiskVersionBeforeTheSettingRequiresAnIdentity(t *testing.T) {
-	t.Parallel()
-	directory := t.TempDir()
-	opened, err := OpenStore(t.Context(), directory)
-	require.NoError(t, err)
-	store, err := NewClusterStore(Config{Store: opened}, "first", newSettingSource()).MakeStore(t.Context())
-	require.NoError(t, err)
-	require.ErrorIs(t, store.SaveDiskVersion(t.Context(), 1, []byte{1}), errNoSetting)
-	entries, err := os.ReadDir(directory)
-	require.NoError(t, err)
-	require.Empty(t, entries)
-
-	_, err = opened.SelectCluster("first").loadStoreIDs(t.Context(), time.Now().UnixMicro())
-	require.NoError(t, err)
-	require.NoError(t, store.SaveDiskVersion(t.Context(), 1, []byte{1}))
-}

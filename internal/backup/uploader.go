@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -27,8 +26,6 @@ const (
 	// A round starts at least minJobRate exports per second, and all within 1/roundSpreadDivisor of the interval. A burst
 	// would delay the tenants' requests. Their results are recorded recordGroupSize at a time, at half that pace per group.
 	minJobRate, roundSpreadDivisor, recordGroupSize = 500, 3, 16
-	// The upload of unacknowledged commits is deferred, in steps of deferralInterval, while older acknowledged ones need the link for longer than that.
-	deferralInterval = 100 * time.Millisecond
 	// jobTimeout bounds a compaction.
 	jobTimeout = 15 * time.Minute
 
@@ -36,22 +33,18 @@ const (
 	// maxBatchIdleTime.
 	maxBatchSize                    = 16 << 20
 	maxBatchDelay, maxBatchIdleTime = 2 * time.Second, 50 * time.Millisecond
-	// While smallWriter writes an object, exports of up to maxWaitingSize bytes wait for its next one without holding a worker. An urgent
-	// export ends a batch, so the workers alone would limit the rate to their number per object. Each counts as minWaitingSize at least.
-	maxWaitingSize, minWaitingSize = 1 << 20, 1 << 10
 	// maxConcurrentRequestCount bounds the requests to storage that follow one object.
 	maxConcurrentRequestCount = 64
 )
 
-// Each writer uploads one shared object at a time. Small exports and those of heldLane have their own, and so their own share of a slow link.
+// Each writer uploads one shared object at a time. Small exports have their own, and so their own share of a slow link.
 const (
 	smallWriter = iota
 	bulkWriter
-	heldWriter
 	writerCount
 )
 
-var workerCounts = [laneCount]int{changeLane: 16, bulkLane: 16, heldLane: 16, imageLane: 4, optionalImageLane: 1, deletionLane: 8}
+var workerCounts = [laneCount]int{changeLane: 16, bulkLane: 16, imageLane: 4, optionalImageLane: 1, deletionLane: 8}
 
 // Node is the storage node whose databases an Uploader or a Collector serves.
 type Node interface {
@@ -62,10 +55,7 @@ type Node interface {
 	ListBackupWork(span keys.Span, visitDatabase func(name string, state message.BackupState), visitDeletion func(name string, databaseID kv.Version)) error
 	// ListMissingTombstones calls visit for each deletion in span whose tombstone is in no store with one of storeIDs.
 	ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(name string, databaseID kv.Version)) error
-	// The remaining methods are those of concurrency.Server.
-	IsBacklogHeld(prefix []byte) bool
-	MustDeferUpload(prefix []byte, maxSize int) bool
-	MustCancelUpload(prefix []byte, maxSize int) bool
+	// ListLedSpans and ReadCheckpointPage are those of concurrency.Server.
 	ListLedSpans() []keys.Span
 	ReadCheckpointPage(span keys.Span, windowStart int64) (records []message.ManifestRecord, end []byte, err error)
 }
@@ -87,9 +77,7 @@ type Uploader struct {
 	answerTime, outageTime atomic.Int64
 	uploadRate             atomic.Int64
 	exported               [writerCount]chan exportedJob
-	waitingSize            *semaphore.Weighted
 	pacer                  *rate.Limiter
-	earlyEnqueue           rate.Sometimes
 	// witnessStallTime is when a witness last reported a recent stall.
 	witnessStallTime   atomic.Pointer[time.Time]
 	stallCheckRequests chan struct{}
@@ -106,17 +94,14 @@ type Uploader struct {
 type exportedJob struct {
 	job
 	export *export
-	// waitingSize is the share of Uploader.waitingSize that the job holds until its writer receives it.
-	waitingSize int64
 }
 
 // NewUploader returns an uploader that collects notifications until Run. A change waits for about interval.
 func NewUploader(config Config, interval time.Duration) *Uploader {
 	u := &Uploader{
 		config: config.applyDefaults(), interval: interval, queue: newJobQueue(), stallCheckRequests: make(chan struct{}, 1), rateProbeRequests: make(chan struct{}),
-		exported: [writerCount]chan exportedJob{make(chan exportedJob, maxWaitingSize/minWaitingSize), make(chan exportedJob), make(chan exportedJob)},
+		exported: [writerCount]chan exportedJob{make(chan exportedJob), make(chan exportedJob)},
 		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute}, maintenance: newManifestMaintenance(),
-		earlyEnqueue: rate.Sometimes{Interval: deferralInterval}, waitingSize: semaphore.NewWeighted(maxWaitingSize),
 	}
 	// A commit can precede Run, and must not take the store for silent.
 	u.answerTime.Store(u.config.getTime())
@@ -289,9 +274,7 @@ func (u *Uploader) reportFailure(ctx context.Context, err error) {
 
 func (u *Uploader) runJobs(ctx context.Context, source lane) {
 	for run, isOpen := u.queue.takeJob(source); isOpen; run, isOpen = u.queue.takeJob(source) {
-		if u.deferJob(run) {
-			continue
-		} else if source == changeLane && !run.isUrgent && u.pacer.Wait(ctx) != nil {
+		if source == changeLane && !run.isUrgent && u.pacer.Wait(ctx) != nil {
 			return
 		}
 		exported, err := u.runJob(ctx, run)
@@ -302,39 +285,18 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 		writer := smallWriter
 		if source != changeLane && exported.measureSharedSize() > 0 {
 			writer = bulkWriter
-			if source == heldLane {
-				writer = heldWriter
-			}
-		}
-		waiting := exportedJob{job: run, export: exported}
-		if writer == smallWriter {
-			waiting.waitingSize = int64(min(max(exported.measureSharedSize(), minWaitingSize), maxWaitingSize))
-			if u.waitingSize.Acquire(ctx, waiting.waitingSize) != nil {
-				return
-			}
 		}
 		select {
-		case u.exported[writer] <- waiting:
+		case u.exported[writer] <- exportedJob{job: run, export: exported}:
 		case <-ctx.Done():
 		}
 	}
 }
 
-// deferJob reports whether run would overtake acknowledged commits. If so, it starts their uploads, and repeats run later.
-func (u *Uploader) deferJob(run job) bool {
-	maxSize := int(float64(u.GetUploadRate()) * deferralInterval.Seconds())
-	if run.kind != jobChanges || !u.node.MustDeferUpload(u.config.Client.OpenChangeLog(run.database.name).GetHomeKey(), maxSize) {
-		return false
-	}
-	u.earlyEnqueue.Do(u.queue.enqueueChanges)
-	time.AfterFunc(deferralInterval, func() { u.queue.finishJob(run, outcomeDeferred, 0) })
-	return true
-}
-
 // runJob returns nil if no upload follows.
 func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
-	exported := u.config.newExport(run.database.name, *u.storeIDs.Load(), run.lane != changeLane && run.lane != bulkLane && run.lane != heldLane)
-	exported.isSmall, exported.isPreemptible = run.lane == changeLane, run.lane == heldLane
+	exported := u.config.newExport(run.database.name, *u.storeIDs.Load(), run.lane != changeLane && run.lane != bulkLane)
+	exported.isSmall = run.lane == changeLane
 	if !u.node.IsLeader(exported.log.GetHomeKey()) && run.kind != jobImage {
 		// The next leader finds the work.
 		return nil, nil
@@ -370,13 +332,11 @@ func (u *Uploader) UploadDatabase(ctx context.Context, name string) error {
 func (u *Uploader) finishJob(ctx context.Context, run job, hasMore bool, err error) {
 	outcome := outcomeFailed
 	switch {
-	case err == nil && hasMore, errors.Is(err, errDuplicatedExport), errors.Is(err, errPreemptedExport):
+	case err == nil && hasMore, errors.Is(err, errDuplicatedExport):
 		outcome = outcomeHasMore
 	// The chain is whole without a jobImage, and asks for another once it has grown again.
 	case err == nil, errors.Is(err, message.StatusNotFound), run.kind == jobImage:
 		outcome = outcomeDone
-	case errors.Is(err, errLargeExport) && u.node.IsBacklogHeld(u.config.Client.OpenChangeLog(run.database.name).GetHomeKey()):
-		outcome = outcomeNeedsHeldLane
 	case errors.Is(err, errLargeExport):
 		outcome = outcomeNeedsBulkLane
 	case errors.Is(err, errLargeImage), errors.Is(err, errFormerIdentity):
@@ -391,28 +351,19 @@ func (u *Uploader) writeBatches(ctx context.Context, writer int) {
 	// An unavailable range holds its requests for 10 s, which must not delay the next object.
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentRequestCount)
-	var writeDuration time.Duration
-	for batch := u.collectBatch(ctx, writer, 0); ctx.Err() == nil; batch = u.collectBatch(ctx, writer, writeDuration) {
-		startTime := time.Now()
+	for batch := u.collectBatch(ctx, writer); ctx.Err() == nil; batch = u.collectBatch(ctx, writer) {
 		err := u.writeBatch(ctx, batch)
 		if err == nil {
 			err = u.checkStoreOfBatch(ctx, batch)
-		}
-		if len(batch) > 0 {
-			writeDuration = time.Since(startTime)
 		}
 		if err != nil && slices.ContainsFunc(batch, u.hasFormerIdentity) {
 			err = errFormerIdentity
 		} else if err != nil {
 			u.pauseJobs()
 		}
-		// Urgent jobs go first, and then the others in key order, so that the commands of a group share a Raft entry.
-		slices.SortFunc(batch, func(left, right exportedJob) int {
-			if left.isUrgent && !right.isUrgent {
-				return -1
-			} else if right.isUrgent && !left.isUrgent {
-				return 1
-			}
+		// The last job may be urgent. The others go in key order, so that the commands of a group share a Raft entry.
+		slices.Reverse(batch)
+		slices.SortFunc(batch[min(1, len(batch)):], func(left, right exportedJob) int {
 			return bytes.Compare(left.export.log.GetHomeKey(), right.export.log.GetHomeKey())
 		})
 		for index, exported := range batch {
@@ -450,22 +401,20 @@ func (u *Uploader) checkStoreOfBatch(ctx context.Context, batch []exportedJob) e
 	return nil
 }
 
-// collectBatch ends a batch for an urgent job. While changeLane has a queue, smallWriter first continues for writeDuration, the time
-// that its last object took. The workers then export at least half of the time, so a store's latency does not limit their rate.
-func (u *Uploader) collectBatch(ctx context.Context, writer int, writeDuration time.Duration) (batch []exportedJob) {
-	var deadline, idleTimeout, urgentDeadline <-chan time.Time
-	for size, isUrgent := 0, false; size < maxBatchSize; idleTimeout = time.After(min(maxBatchIdleTime, u.interval)) {
+func (u *Uploader) collectBatch(ctx context.Context, writer int) (batch []exportedJob) {
+	var deadline, idleTimeout <-chan time.Time
+	for size := 0; size < maxBatchSize; idleTimeout = time.After(min(maxBatchIdleTime, u.interval)) {
 		select {
 		case exported := <-u.exported[writer]:
-			u.waitingSize.Release(exported.waitingSize)
-			batch, size, isUrgent = append(batch, exported), size+exported.export.measureSharedSize(), isUrgent || exported.isUrgent
-			if deadline == nil {
+			batch = append(batch, exported)
+			if exported.isUrgent {
+				return u.appendWaitingJobs(batch, writer)
+			} else if deadline == nil {
 				deadline = time.After(maxBatchDelay)
 			}
+			size += exported.export.measureSharedSize()
 		case <-u.queue.flushRequests[writer]:
-			isUrgent = true
-		case <-urgentDeadline:
-			return u.appendWaitingJobs(batch, writer)
+			return batch
 		case <-idleTimeout:
 			return batch
 		case <-deadline:
@@ -473,21 +422,15 @@ func (u *Uploader) collectBatch(ctx context.Context, writer int, writeDuration t
 		case <-ctx.Done():
 			return nil
 		}
-		if isUrgent && (writer != smallWriter || !u.queue.hasQueuedJobs(changeLane)) {
-			return u.appendWaitingJobs(batch, writer)
-		} else if isUrgent && urgentDeadline == nil {
-			urgentDeadline = time.After(writeDuration)
-		}
 	}
 	return batch
 }
 
 // appendWaitingJobs lets urgent jobs share an object, without delaying it.
 func (u *Uploader) appendWaitingJobs(batch []exportedJob, writer int) []exportedJob {
-	for range max(len(u.exported[writer]), workerCounts[changeLane]) {
+	for range workerCounts[changeLane] {
 		select {
 		case exported := <-u.exported[writer]:
-			u.waitingSize.Release(exported.waitingSize)
 			batch = append(batch, exported)
 		default:
 			return batch

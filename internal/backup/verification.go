@@ -47,10 +47,8 @@ type verification struct {
 	hashKey             []byte
 	gapIDs, brokenNames []string
 	damageRecords       []message.ManifestRecord
-	// firstDefect describes one of them.
-	firstDefect string
-	// observeRepairs, if set, gets the number of defects in a slice, and firstDefect. repairError is the first failure to request a repair, as in a read-only store.
-	observeRepairs func(defectCount int, firstDefect string)
+	// observeRepairs, if set, gets the number of defects in a slice. repairError is the first failure to request a repair, as in a read-only store.
+	observeRepairs func(defectCount int)
 	repairError    error
 }
 
@@ -91,7 +89,7 @@ func (v *verification) verifySpan(ctx context.Context, content *backupContent, s
 
 // verifySlice reports only the damage that a later listing of the manifest confirms, since a running cluster deletes garbage meanwhile.
 func (v *verification) verifySlice(ctx context.Context, content *backupContent, slice *manifest.Slice, decoded *inventory, needsConfirmation bool) error {
-	group, err := content.findDatabasesInSlice(ctx, decoded, func(string) bool { return true })
+	group, err := content.findDatabases(decoded.visitInventory, func(string) bool { return true })
 	if err != nil {
 		return err
 	}
@@ -115,9 +113,6 @@ func (v *verification) verifySlice(ctx context.Context, content *backupContent, 
 	for _, gap := range slice.Gaps {
 		if !slices.Contains(v.report.ManifestGaps, gap.Description) {
 			v.report.ManifestGaps, v.gapIDs = append(v.report.ManifestGaps, gap.Description), append(v.gapIDs, gap.ID)
-			if gap.ID != "" {
-				v.firstDefect = cmp.Or(v.firstDefect, gap.Description)
-			}
 		}
 	}
 	for _, databases := range group.databasesByName {
@@ -233,7 +228,6 @@ func (v *verification) reportDatabase(database *storedDatabase, extents []messag
 	}
 	if err != nil {
 		v.report.Failures[name], v.brokenNames = err.Error(), append(v.brokenNames, name)
-		v.firstDefect = cmp.Or(v.firstDefect, fmt.Sprintf("database %s: %v", name, err))
 	}
 	record := message.ManifestRecord{DatabasePrefix: keys.MakeDatabasePrefix(v.hashKey, name), Kind: message.ManifestDamage, DatabaseID: database.key.id}
 	firstTime := latestPosition.time
@@ -249,7 +243,6 @@ func (v *verification) reportDatabase(database *storedDatabase, extents []messag
 	}
 	if len(record.Objects) > 0 {
 		v.damageRecords = append(v.damageRecords, record)
-		v.firstDefect = cmp.Or(v.firstDefect, fmt.Sprintf("database %s: the object %s is missing or corrupt", name, v.store.makeObjectKey(record.Objects[0])))
 	}
 }
 
@@ -258,7 +251,7 @@ func (v *verification) requestRepairs(ctx context.Context) {
 	// Keys without a checkpoint get one from their next leader.
 	requests := map[repairKind][]string{gapRepair: slices.DeleteFunc(v.gapIDs, func(id string) bool { return id == "" }), databaseRepair: v.brokenNames}
 	if defectCount := len(requests[gapRepair]) + max(len(v.brokenNames), len(v.damageRecords)); defectCount > 0 && v.observeRepairs != nil {
-		v.observeRepairs(defectCount, v.firstDefect)
+		v.observeRepairs(defectCount)
 	}
 	var writes errgroup.Group
 	writes.SetLimit(directoryReaderCount)
@@ -274,5 +267,5 @@ func (v *verification) requestRepairs(ctx context.Context) {
 	if err != nil {
 		v.repairError = cmp.Or(v.repairError, fmt.Errorf("request the repair of the backup: %w", err))
 	}
-	v.gapIDs, v.brokenNames, v.damageRecords, v.firstDefect = nil, nil, nil, ""
+	v.gapIDs, v.brokenNames, v.damageRecords = nil, nil, nil
 }

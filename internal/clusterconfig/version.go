@@ -16,14 +16,6 @@ const (
 	TaggedHeaderVersion Version = 5
 	// CompactChangeVersion adds deltas and commit IDs to the change log, and shifts to a record's undo.
 	CompactChangeVersion Version = 5
-	// BacklogSizeVersion adds the size of the backup's backlog to the usage record.
-	BacklogSizeVersion Version = 5
-	// SplitJoinVersion lets a range of a split database follow index entries to its rows. An older node answers StatusWrongRange.
-	SplitJoinVersion Version = 5
-	// NotificationVersion adds the notification log, and its serial to the usage record.
-	NotificationVersion Version = 5
-	// ExtendedTypeVersion lets a catalog name point, the extensions vector, cube, earthdistance and moddatetime, and further text search languages.
-	ExtendedTypeVersion Version = 5
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion = TaggedHeaderVersion
 )

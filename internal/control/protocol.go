@@ -86,9 +86,8 @@ type ReplicaReport struct {
 	IsCorrupt bool `json:",omitempty"`
 	// IsSuspended means that the replica's disk is old, so that only a forced recovery can use it.
 	IsSuspended bool `json:",omitempty"`
-	// IsDiskUnverified means that the disk is old or an unchecked copy, so the node creates no replica.
-	// Its JSON name is that of cluster version 4.
-	IsDiskUnverified bool `json:"IsWithheld,omitempty"`
+	// IsWithheld means that the disk is old or an unchecked copy, so the node creates no replica.
+	IsWithheld bool `json:",omitempty"`
 }
 
 // HotDatabase is a database with its recent load.

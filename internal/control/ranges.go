@@ -176,7 +176,7 @@ func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]
 			reply, hasAnswered := replies[replica.NodeID]
 			isSuspended := slices.ContainsFunc(reply, func(own ReplicaReport) bool {
 				return own.IsSuspended && own.Descriptor.Span.Overlaps(report.Descriptor.Span)
-			}) || len(reply) > 0 && reply[0].IsDiskUnverified && !slices.ContainsFunc(reply, func(own ReplicaReport) bool {
+			}) || len(reply) > 0 && reply[0].IsWithheld && !slices.ContainsFunc(reply, func(own ReplicaReport) bool {
 				return own.Descriptor.RangeID == report.Descriptor.RangeID
 			})
 			if slices.ContainsFunc(reply, func(own ReplicaReport) bool {

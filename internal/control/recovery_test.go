@@ -35,7 +35,7 @@ func TestOldDiskWithoutAReplicaIsNoPartOfAMajority(t *testing.T) {
 	recovered := makeSurvivorOfRange(2, 1, 1<<24, "a", "h")
 	replies := map[kv.NodeID][]ReplicaReport{2: {recovered}, 4: {makeSurvivorOfRange(4, 2, 7, "h", "p")}}
 	require.True(t, combineReports(replies)[1].hasLiveMajority())
-	replies[2][0].IsDiskUnverified = true
+	replies[2][0].IsWithheld = true
 	require.False(t, combineReports(replies)[1].hasLiveMajority())
 }
 

@@ -33,7 +33,6 @@ type loop struct {
 	isOverloaded    atomic.Bool
 	supervisor      supervisor
 	pacer           pacer
-	sendQueue       sendQueue
 
 	mutex      sync.Mutex
 	startError error
@@ -41,7 +40,6 @@ type loop struct {
 	dispatchers, ready taskQueue
 	// taskTime estimates one turn of a task.
 	taskTime time.Duration
-	load     loadMeter
 	// stoppedWorkers have run before. workerCount is the number of the others.
 	stoppedWorkers []*worker
 	workerCount    int
@@ -93,11 +91,9 @@ func (l *loop) enqueue(t *Task) {
 func (l *loop) assignBatch(w *worker) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.flushSendQueueLocked(w.now)
 	if w.sampledCount > 0 {
 		sample := min((w.now-w.batchStartTime)/time.Duration(w.sampledCount), 2*l.taskTime)
 		l.taskTime, w.sampledCount = max(minTaskTime, l.taskTime+(sample-l.taskTime)/taskTimeSampleCount), 0
-		l.load.recordBatch(w.batchStartTime, w.now)
 	}
 	if !w.isDispatching && !l.isPolling {
 		l.pollLocked(w)
@@ -108,9 +104,7 @@ func (l *loop) assignBatch(w *worker) bool {
 		return true
 	}
 	batchTime := unpacedBatchTime
-	if l.pacer.period > 0 && l.load.isBusy {
-		batchTime = busyBatchTime
-	} else if l.pacer.period > 0 {
+	if l.pacer.period > 0 {
 		batchTime = pacedBatchTime
 	}
 	if l.workerCount > 1 && l.getBacklogLocked() < batchTime/2 {
@@ -152,31 +146,17 @@ func (l *loop) pollLocked(w *worker) {
 	eventCount := l.poller.poll()
 	l.mutex.Lock()
 	for l.isIdleLocked() {
-		l.waitAndUnlock(w)
+		l.isWaiting = true
+		l.mutex.Unlock()
+		l.poller.waitForInput()
+		l.mutex.Lock()
+		l.isWaiting = false
+		l.mutex.Unlock()
+		w.recordWakeUp()
 		eventCount += l.poller.poll()
 		l.mutex.Lock()
-		if l.isIdleLocked() {
-			l.flushSendQueueLocked(w.now)
-		}
 	}
 	l.isPolling = false
 	l.pacer.recordPoll(eventCount, w.now)
 	l.supervisor.recordPoll()
-}
-
-// waitAndUnlock waits for input or, if flushers wait, until the next poll.
-func (l *loop) waitAndUnlock(w *worker) {
-	defer w.recordWakeUp()
-	if len(l.sendQueue.flushers) > 0 {
-		delay := l.getSendDelayLocked(w.now)
-		l.mutex.Unlock()
-		l.poller.sleep(delay)
-		return
-	}
-	l.isWaiting = true
-	l.mutex.Unlock()
-	l.poller.waitForInput()
-	l.mutex.Lock()
-	l.isWaiting = false
-	l.mutex.Unlock()
 }

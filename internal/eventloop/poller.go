@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/baltra/baltradb/internal/admission"
-	"github.com/baltra/baltradb/internal/prefetch"
 )
 
 const maxEventCount = 256
@@ -82,11 +81,6 @@ func (p *poller) poll() int {
 	events := p.takeEvents(p.socketEpoll)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for _, event := range events {
-		if event.Fd >= 0 {
-			prefetch.LoadObject(p.sockets[event.Fd])
-		}
-	}
 	for _, event := range events {
 		if event.Fd < 0 {
 			continue

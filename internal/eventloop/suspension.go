@@ -34,7 +34,6 @@ func (t *Task) runBody() {
 
 // resume runs the task until it yields. finishYield must follow.
 func (t *Task) resume() yieldReason {
-	t.Footprint.LoadObjects()
 	if t.coroutine == nil {
 		t.coroutine = idleCoroutines.takeCoroutine()
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
-	"github.com/baltra/baltradb/internal/prefetch"
 )
 
 // The values of Task.state.
@@ -21,9 +20,6 @@ const (
 // until it next waits for the input of its Socket. Only the task itself calls its methods. The zero value stands for a goroutine that
 // never attaches.
 type Task struct {
-	// Footprint has the objects that each turn of the task uses.
-	Footprint prefetch.Footprint
-
 	// coroutine is nil, and goroutine is zero, while the task is suspended.
 	coroutine *coroutine
 	goroutine atomic.Uintptr
@@ -69,10 +65,7 @@ func (t *Task) wake() {
 }
 
 // park returns after a wake, attached.
-func (t *Task) park() {
-	t.coroutine.yield(yieldPark)
-	prefetch.LoadStack()
-}
+func (t *Task) park() { t.coroutine.yield(yieldPark) }
 
 // YieldToBatch precedes a write. An attached task continues when the others of its batch have run, and their requests are sent.
 func (t *Task) YieldToBatch() { t.yieldIfAttached(yieldWrite) }

@@ -4,7 +4,6 @@
 package ingress
 
 import (
-	"cmp"
 	"container/list"
 	"context"
 	"errors"
@@ -16,15 +15,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
-	// defaultMinStepRate takes about 3% of the processors, because a key exchange and a login cost 0.6 ms together.
-	defaultMinStepRate = 100
-	queueTimeout       = 10 * time.Second
+	queueTimeout = 10 * time.Second
 	// acceptsPerProcessor connections are accepted between two yields, or one while statements have a backlog.
 	acceptsPerProcessor = 2
 	// ipv6PrefixLength is the part of an IPv6 address that its owner cannot vary.
@@ -43,18 +39,8 @@ type Config struct {
 	// MaxSessionlessCount bounds the connections that have not authenticated, and separately the idle HTTP connections.
 	// Each further one closes an old one with common attributes, so that silent clients cannot lock others out.
 	MaxSessionlessCount int
-	// MinStepRate is the number of steps per second and processor that need no yield, and separately that of accepts. A yield can take
-	// milliseconds on a busy or virtual machine, and would otherwise limit a node to fewer connections than ordinary traffic has.
-	// Zero selects defaultMinStepRate.
-	MinStepRate float64
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
-}
-
-// newAllowance returns a limiter of MinStepRate, with a burst of a tenth of a second.
-func (c Config) newAllowance() *rate.Limiter {
-	stepRate := cmp.Or(c.MinStepRate, defaultMinStepRate) * float64(c.Processors.GetProcessorCount())
-	return rate.NewLimiter(rate.Limit(stepRate), int(stepRate/10))
 }
 
 // Controller is safe for concurrent use.
@@ -69,7 +55,7 @@ type Controller struct {
 
 // NewController returns a Controller without connections.
 func NewController(config Config) *Controller {
-	queue, factory := newStepQueue(config.Processors, config.newAllowance()), promauto.With(config.Registerer)
+	queue, factory := newStepQueue(config.Processors), promauto.With(config.Registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baltradb_connections_waiting", Help: "Connections that wait for a key exchange or a login."},
 		func() float64 { return float64(queue.getLength()) })
 	return &Controller{config: config, queue: queue, droppedCount: factory.NewCounter(prometheus.CounterOpts{
@@ -79,21 +65,17 @@ func NewController(config Config) *Controller {
 
 // PaceListener returns a listener that lets statements run between small batches of new connections.
 func (c *Controller) PaceListener(listener net.Listener) net.Listener {
-	return &pacedListener{Listener: listener, processors: c.config.Processors, allowance: c.config.newAllowance()}
+	return &pacedListener{Listener: listener, processors: c.config.Processors}
 }
 
 type pacedListener struct {
 	net.Listener
 	processors    Processors
-	allowance     *rate.Limiter
 	acceptedCount int
 }
 
 // Accept implements net.Listener. It is not safe for concurrent use.
 func (l *pacedListener) Accept() (net.Conn, error) {
-	if l.allowance.Allow() {
-		return l.Listener.Accept()
-	}
 	if l.acceptedCount++; l.acceptedCount >= acceptsPerProcessor*l.processors.GetProcessorCount() || l.processors.HasBacklog() {
 		l.acceptedCount = 0
 		l.processors.Yield()
@@ -185,6 +167,7 @@ func (t *Ticket) queueStep(class stepClass, name string, resume func(error)) *st
 	t.lastStep = added
 	c.mutex.Unlock()
 	if !c.queue.enqueue(added, t.setAttribute(attributeName, name)) {
+		go c.queue.dispatch()
 		resume(nil)
 	}
 	return added

@@ -29,9 +29,6 @@ func (*manualProcessors) GetProcessorCount() int { return 1 }
 func (p *manualProcessors) Yield()               { <-p.yields }
 func (p *manualProcessors) HasBacklog() bool     { return p.hasBacklog.Load() }
 
-// rateWithoutBurst is a Config.MinStepRate that admits no step.
-const rateWithoutBurst = 1
-
 type queueTest struct {
 	manualProcessors
 	ctx        context.Context
@@ -43,7 +40,7 @@ type queueTest struct {
 // startQueueTest returns a test whose dispatcher is running.
 func startQueueTest(t *testing.T, maxSessionlessCount int) *queueTest {
 	q := &queueTest{ctx: t.Context(), manualProcessors: manualProcessors{yields: make(chan struct{})}}
-	q.controller = NewController(Config{Processors: q, MaxSessionlessCount: maxSessionlessCount, MinStepRate: rateWithoutBurst})
+	q.controller = NewController(Config{Processors: q, MaxSessionlessCount: maxSessionlessCount})
 	t.Cleanup(func() { close(q.yields) })
 	ticket, _ := q.register()
 	defer ticket.Release()
@@ -86,22 +83,6 @@ func (q *queueTest) endYields(count int) []string {
 		synctest.Wait()
 	}
 	return q.admitted
-}
-
-func TestMinStepRateNeedsNoYield(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const burstCount = defaultMinStepRate / 10
-		q := &queueTest{ctx: t.Context(), manualProcessors: manualProcessors{yields: make(chan struct{})}}
-		defer close(q.yields)
-		q.controller = NewController(Config{Processors: q, MaxSessionlessCount: 1000})
-		q.addSteps("storm", 100, arrival{classLogin, "10.0.0.1", 5432, "storm"})
-		require.Len(t, q.admitted, burstCount+1, "the first step beyond the burst starts the dispatcher")
-		time.Sleep(time.Second)
-		q.addSteps("neighbor", 1, arrival{classLogin, "10.0.0.2", 5432, "shop"})
-		admitted := q.endYields(yieldCount)
-		require.Len(t, admitted, burstCount+1, "a slow round admits the steps of its duration")
-		require.Contains(t, admitted, "neighbor")
-	})
 }
 
 func TestAnyAttributeSeparatesNeighborFromStorm(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tidwall/btree"
-	"golang.org/x/time/rate"
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/rawio"
@@ -75,8 +74,6 @@ func isStepBefore(left, right *step) bool {
 // and a bounded share of the rest, without an estimate of the node's capacity.
 type stepQueue struct {
 	processors Processors
-	// allowance admits the steps of Config.MinStepRate.
-	allowance *rate.Limiter
 
 	mutex                          sync.Mutex
 	keyExchangeShares, loginShares shareTable
@@ -85,8 +82,8 @@ type stepQueue struct {
 	isDispatching                  bool
 }
 
-func newStepQueue(processors Processors, allowance *rate.Limiter) *stepQueue {
-	return &stepQueue{processors: processors, allowance: allowance, waiting: btree.NewBTreeGOptions(isStepBefore, btree.Options{NoLocks: true})}
+func newStepQueue(processors Processors) *stepQueue {
+	return &stepQueue{processors: processors, waiting: btree.NewBTreeGOptions(isStepBefore, btree.Options{NoLocks: true})}
 }
 
 // cancelStep does nothing unless the step waits.
@@ -99,7 +96,7 @@ func (q *stepQueue) cancelStep(canceled *step, cause error) {
 	}
 }
 
-// enqueue returns false if the step may run at once.
+// enqueue returns false if no dispatcher is running. The step then runs at once, and its caller starts one.
 func (q *stepQueue) enqueue(added *step, values attributes) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -108,11 +105,8 @@ func (q *stepQueue) enqueue(added *step, values attributes) bool {
 		table = &q.loginShares
 	}
 	shares := table.recordArrival(values, clock.System.Now())
-	if q.waiting.Len() == 0 && q.allowance.Allow() {
-		return false
-	} else if !q.isDispatching {
+	if !q.isDispatching {
 		q.isDispatching = true
-		go q.dispatch()
 		return false
 	}
 	for _, share := range shares {
@@ -134,7 +128,7 @@ func (q *stepQueue) dispatch() {
 		for count := 0; count < yieldCount || count < backlogYieldCount && q.processors.HasBacklog(); count++ {
 			q.processors.Yield()
 		}
-		for admittedCount := 0; admittedCount < (q.processors.GetProcessorCount()+1)/2 || q.getLength() > 0 && q.allowance.Allow(); {
+		for admittedCount := 0; admittedCount < (q.processors.GetProcessorCount()+1)/2; {
 			next := q.takeNext(admittedCount == 0)
 			if next == nil && admittedCount == 0 {
 				return

@@ -155,6 +155,3 @@ func MakeIndexEnd(key []byte) []byte { return MakePrefixEnd(getIndexPrefix(key))
 
 // MakeIndexSpan returns the relative keys of one index.
 func MakeIndexSpan(indexID uint32) Span { return MakePrefixSpan(AppendIndexID(nil, indexID)) }
-
-// RecoveryEpochID is a sequence of the system database that only a forced recovery of the system range advances.
-const RecoveryEpochID = FirstUserIndexID + 10

@@ -33,13 +33,12 @@ var (
 
 // The kinds of history space. Each kind has one space per epoch, which a node drops as a whole.
 const (
-	NotificationHistory = 'q' // The notification log of each database.
-	ChangeHistory       = 'r' // The change log of each home range.
-	ChunkHistory        = 's' // The resolved chunks of two-phase commits.
-	LargeChunkHistory   = 't' // The writes of the large ones.
-	UpdateHistory       = 'u' // Values that an update replaced.
-	DeleteHistory       = 'v' // Values that a delete removed.
-	CommitHistory       = 'w' // Outcomes of commits, by commit ID.
+	ChangeHistory     = 'r' // The change log of each home range.
+	ChunkHistory      = 's' // The resolved chunks of two-phase commits.
+	LargeChunkHistory = 't' // The writes of the large ones.
+	UpdateHistory     = 'u' // Values that an update replaced.
+	DeleteHistory     = 'v' // Values that a delete removed.
+	CommitHistory     = 'w' // Outcomes of commits, by commit ID.
 )
 
 var (

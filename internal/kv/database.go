@@ -49,7 +49,6 @@ type Cluster interface {
 // Database is one incarnation of a database. It is safe for concurrent use. Once the database is deleted, every
 // request fails with SQLSTATE 57P04; once it is restored, and while it is suspended, with 57P01.
 type Database interface {
-	NotificationLog
 	// Begin starts a transaction, without a round trip.
 	Begin(options TxnOptions) Txn
 	// LoadCatalog returns the latest committed catalog. Its pairs are omitted if its version is cachedSchemaVersion.
@@ -78,8 +77,6 @@ type Database interface {
 	ReportRunningCost(ctx context.Context, stage admission.Stage, cost, statementCost admission.Cost) error
 	// GetClassifier returns the classifier for the meters of the database's sessions. Its results go with the requests to home.
 	GetClassifier() *admission.Classifier
-	// AllowsExtendedTypes reports whether clusterconfig.ExtendedTypeVersion is active.
-	AllowsExtendedTypes() bool
 	// OpenForOperator returns a handle whose work is neither throttled nor added to the database's request units.
 	OpenForOperator() Database
 }

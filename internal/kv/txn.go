@@ -29,8 +29,6 @@ type TxnOptions struct {
 	IsAdmitted bool
 	// IgnoresStorageBudget is set for writes that the caller bounds, and that a full database needs.
 	IgnoresStorageBudget bool
-	// ValidatesNotifications makes a commit with notifications validate its reads, and record its forwarded commits, even without writes.
-	ValidatesNotifications bool
 	// IsUrgent keeps reads from waiting to share packets and confirmations with others, which costs CPU time.
 	IsUrgent bool
 	// ReplayCount is the number of earlier attempts at the same work. A higher one is less often a deadlock's victim.
@@ -94,11 +92,9 @@ type Lifecycle interface {
 	CheckWrite(ctx context.Context) error
 	// HasWrites reports whether the buffer holds anything that Commit must send.
 	HasWrites() bool
-	// Notify buffers a notification for Commit, unless an equal one is buffered. A rollback discards it like a write, but HasWrites ignores it.
-	Notify(notification Notification) error
 	// SetForwardedCommits makes Commit, if it writes, give each forwarded commit its outcome, or fail with a *FencedError.
 	SetForwardedCommits(forwardedCommits []ForwardedCommit)
-	// Commit applies the buffered writes exactly once and returns the commit version. Without writes or notifications it returns zero,
+	// Commit applies the buffered writes exactly once and returns the commit version. Without writes it returns zero,
 	// and is free unless conditions are pending or locks are held. After an error, call RestartStatement or Rollback.
 	Commit(ctx context.Context) (Version, error)
 	// Rollback ends the transaction. It blocks only briefly, for the release of an interactive one's row, write and

@@ -10,26 +10,13 @@ import (
 
 // DatabaseCache is a query node's read cache of one database. It is safe for concurrent use.
 type DatabaseCache interface {
-	// Covers reports whether Read is likely to succeed. If not, it may start a load. A copy must fit in availableSize, which is
-	// the part of the database's memory limit that its statements do not use.
-	Covers(target CacheTarget, availableSize int64) bool
+	// Covers reports whether Read is likely to succeed. If not, it may start a load.
+	Covers(target CacheTarget) bool
 	// CheckFreshness returns a version at or above every commit that was acknowledged before the call. It returns zero unless the
 	// cache has that version, and home would admit a plain read at once.
 	CheckFreshness(ctx context.Context, isUrgent bool) (kv.Version, kv.LoginDigest)
-	// Read answers plain reads as home does. It returns false if the cache lacks target.
-	Read(target CacheTarget, body *message.Read) (_ message.Response, _ CacheUsage, isAnswered bool)
-}
-
-// minChargedResultSize is the size from which the results that a statement holds during a wait count as its memory.
-const minChargedResultSize = 64 << 10
-
-// CacheUsage is what one DatabaseCache.Read has used.
-type CacheUsage struct {
-	// RequestCost is the part of the price that storage charges once per request, and WorkCost is the rest.
-	RequestCost, WorkCost admission.Cost
-	ResultSize            int
-	// IsPartial is set if the read has stopped at the cache's limit on WorkCost, which is below that of storage.
-	IsPartial bool
+	// Read answers plain reads as home does, but its Cost lacks that of the request. It returns false if the cache lacks target.
+	Read(target CacheTarget, body *message.Read) (_ message.Response, isAnswered bool)
 }
 
 // CacheTarget selects the state at Snapshot or, if that is zero, the latest at or above MinVersion. It must have SchemaVersion.
@@ -64,7 +51,7 @@ func (s CacheSource) CallHome(ctx context.Context, request *message.Request, res
 // readFromCache answers a plain read of a database in one range, or returns false if home must.
 func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *message.Response) (isAnswered bool, err error) {
 	cache, target := t.database.cache, CacheTarget{Snapshot: t.snapshot, SchemaVersion: t.schemaVersion}
-	if cache == nil || t.lease != nil || t.dependency != 0 || t.schemaVersion == 0 || body.SeenAt != 0 || !cache.Covers(target, t.meter.GetAvailableMemorySize()) {
+	if cache == nil || t.lease != nil || t.dependency != 0 || t.schemaVersion == 0 || body.SeenAt != 0 || !cache.Covers(target) {
 		return false, nil
 	}
 	var digest kv.LoginDigest
@@ -79,36 +66,26 @@ func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *m
 			return false, nil
 		}
 	}
-	var usage CacheUsage
-	if *response, usage, isAnswered = cache.Read(target, body); !isAnswered {
+	if *response, isAnswered = cache.Read(target, body); !isAnswered {
 		return false, nil
 	}
 	if needsCheck {
 		t.recordConfirmation(digest)
 		t.costs.markAdmitted()
 	}
-	// The statement may wait for a slot while it holds the results.
-	if usage.ResultSize >= minChargedResultSize {
-		if err := t.meter.ReserveWorkingMemory(t.meter.GetUsedSize() + usage.ResultSize); err != nil {
-			return true, err
-		}
-	}
-	// Storage reads a long scan ahead, so its requests cause no wait.
-	return true, t.costs.chargeCachedRead(usage, !needsCheck && !t.scans.isLongScan(body))
+	return true, t.costs.chargeCachedRead(response.Cost, needsCheck, t.scans.isLongScan(body))
 }
 
-// chargeCachedRead charges the price of the request that the cache has replaced, and schedules its work.
-func (a *costAccount) chargeCachedRead(usage CacheUsage, replacesWait bool) error {
-	a.storageCost += usage.WorkCost
-	if a.unfinishedReplyCost == 0 {
-		a.storageCost += usage.RequestCost
-		a.meter.Charge(usage.RequestCost)
-		if replacesWait {
+// chargeCachedRead charges the price of the request that the cache has replaced, and schedules its work, which has cost workCost.
+func (a *costAccount) chargeCachedRead(workCost admission.Cost, hasWaited, isLongScan bool) error {
+	a.storageCost += workCost
+	// A long scan takes more steps here than requests in storage, where it is read ahead.
+	if !isLongScan {
+		a.storageCost += admission.ReadRequestCost
+		a.meter.Charge(admission.ReadRequestCost)
+		if !hasWaited {
 			a.meter.ChargeWait()
 		}
 	}
-	if a.unfinishedReplyCost += usage.WorkCost; !usage.IsPartial || a.unfinishedReplyCost > admission.MaxReplyCost {
-		a.unfinishedReplyCost = 0
-	}
-	return a.meter.StepCost(usage.WorkCost)
+	return a.meter.StepCost(workCost)
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/baltra/baltradb/internal/clock"
-	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -50,8 +49,6 @@ type Config struct {
 	FilterDrops kv.DropFilter
 	// Flags are added to every request.
 	Flags message.Flags
-	// Settings defaults to those of a new cluster.
-	Settings *clusterconfig.Cache
 	// OpenCache, if set, returns the read cache of a database that sessions use, or nil.
 	OpenCache func(CacheSource) DatabaseCache
 }

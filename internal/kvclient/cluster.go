@@ -42,27 +42,12 @@ func (c *Client) sendLifecycle(ctx context.Context, prefix []byte, request *mess
 				return nil, err
 			}
 		case !hasStatus(err, message.StatusRetry) && !hasStatus(err, message.StatusAborted) && !hasStatus(err, message.StatusTooOld):
-			if err == nil {
-				err = c.checkPinnedDatabase(ctx, prefix, response)
-			}
 			return response, err
 		}
 		if ctx.Err() != nil {
 			return nil, context.Cause(ctx)
 		}
 	}
-}
-
-// checkPinnedDatabase applies kv.WithPinnedDatabase to the header in response. A change names the incarnation of such a header,
-// so it cannot reach a later database either.
-func (c *Client) checkPinnedDatabase(ctx context.Context, prefix []byte, response *message.Response) error {
-	pinned, isPinned := kv.GetPinnedDatabase(ctx)
-	if !isPinned || response.Details == nil || len(response.Details.Databases) == 0 || !bytes.Equal(prefix, c.makePrefix(pinned.Name)) {
-		return nil
-	} else if response.Details.Databases[0].Header.GetCreationVersion() != pinned.CreationVersion {
-		return kv.ErrNameReused
-	}
-	return nil
 }
 
 // CreateDatabase implements kv.Cluster.

@@ -17,7 +17,7 @@ func (t *txn) HasWrites() bool { return !t.writes.isEmpty() || t.schemaChangedAt
 
 // Commit implements kv.Txn.
 func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
-	isReadOnly := !t.HasWrites() && !t.needsValidatedNotifications()
+	isReadOnly := !t.HasWrites()
 	// A statement whose first request is its commit has not been admitted yet.
 	if t.costs.stage != admission.StageNew || t.locks.isInteractive() || isReadOnly {
 		t.costs.stage = admission.StageCommit
@@ -30,9 +30,6 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 			version, err = t.commitWrites(ctx)
 			return err
 		})
-	}
-	if err == nil && version == 0 && t.hasNotifications() {
-		version, err = t.commitOnlyNotifications(ctx)
 	}
 	if err != nil {
 		return 0, err
@@ -59,7 +56,6 @@ func (t *txn) finishReadOnly(ctx context.Context) error {
 // makeDecision measures the dropped spans only if the writes may need their space.
 func (t *txn) makeDecision(ctx context.Context) (decision message.Decision, err error) {
 	decision = message.Decision{IsSchemaChange: t.schemaChangedAt != 0, SizeLimit: t.growth.getSizeLimit(), ForwardedCommits: t.forwardedCommits}
-	t.attachNotifications(&decision)
 	if len(t.drops) == 0 {
 		return decision, nil
 	}
@@ -116,8 +112,7 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 		return 0, err
 	}
 	switch {
-	case isComplete && t.schemaChangedAt == 0 && !t.needsValidatedNotifications() &&
-		!slices.ContainsFunc(commit.Mutations, func(mutation message.Mutation) bool { return mutation.IsWrite }):
+	case isComplete && t.schemaChangedAt == 0 && !slices.ContainsFunc(commit.Mutations, func(mutation message.Mutation) bool { return mutation.IsWrite }):
 		// Every write was rolled back.
 		if err := t.conditions.checkPending(ctx, false); err != nil {
 			return 0, err

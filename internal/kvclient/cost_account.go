@@ -17,8 +17,6 @@ type costAccount struct {
 	stage admission.Stage
 	// statementStartCost is the meter's total cost at the start of the statement.
 	statementStartCost admission.Cost
-	// unfinishedReplyCost is the work of the preceding cached reads that storage would have answered in one reply with the next.
-	unfinishedReplyCost admission.Cost
 }
 
 // ReportCost implements admission.Reporter. It also works after the transaction has ended.

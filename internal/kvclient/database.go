@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/admission"
-	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -157,16 +156,6 @@ func (d *database) convertError(err error, response *message.Response) error {
 	default:
 		return err
 	}
-}
-
-// AllowsExtendedTypes implements kv.Database.
-func (d *database) AllowsExtendedTypes() bool {
-	return d.isVersionActive(clusterconfig.ExtendedTypeVersion)
-}
-
-func (d *database) isVersionActive(version clusterconfig.Version) bool {
-	settings := d.client.config.Settings
-	return settings == nil || settings.IsActive(version)
 }
 
 // OpenForOperator implements kv.Database.

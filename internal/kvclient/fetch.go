@@ -31,10 +31,11 @@ type readCall struct {
 
 // holdResults counts a reply of a fetch in *heldSize before the next is requested. The caller of Read charges the last.
 func (c *readCall) holdResults(heldSize *int, results []kv.Result) error {
+	const minChargedSize = 64 << 10
 	for index := range results {
 		*heldSize += results[index].GetMemorySize()
 	}
-	if *heldSize < minChargedResultSize {
+	if *heldSize < minChargedSize {
 		return nil
 	}
 	return c.txn.meter.ReserveWorkingMemory(c.txn.meter.GetUsedSize() + *heldSize)

@@ -51,7 +51,7 @@ type commitQueue struct {
 func (t *txn) canJoinGroup(decision *message.Decision) bool {
 	return t.lease == nil && !t.locks.needsWriteLocks() && len(t.locks.pending.locks)+len(t.locks.deferred.locks) == 0 &&
 		len(t.reads.checks)+len(t.patches.patchedKeys) == 0 && t.snapshot == 0 && !t.locks.options.IsReadOnly &&
-		!decision.IsSchemaChange && len(decision.Drops)+len(decision.ForwardedCommits)+len(decision.Notifications) == 0
+		!decision.IsSchemaChange && len(decision.Drops)+len(decision.ForwardedCommits) == 0
 }
 
 // tryCommitInGroup returns zero and no error if it has had no effect.

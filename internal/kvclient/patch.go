@@ -11,7 +11,6 @@ import (
 // CommitPatch implements kv.Txn.
 func (t *txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) (result kv.PatchResult, err error) {
 	commit := &message.Commit{Mutations: []message.Mutation{{Key: key, IsWrite: true}}, Patches: []message.Patch{{Key: key, Changes: patch}}, ReturnsValue: returnsValue}
-	t.attachNotifications(&commit.Decision)
 	var response message.Response
 	err = t.retryRouting(ctx, func() error {
 		home, err := t.database.locate(ctx, nil)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -72,7 +71,7 @@ func (d *database) groupChecks(ctx context.Context, checks []message.Check) ([]c
 
 // groupReads divides reads among the ranges of a split database. The first group is home's, even if it is empty.
 func (d *database) groupReads(ctx context.Context, home target, reads []kv.Read) ([]readGroup, error) {
-	groups, allowsJoin := []readGroup{{target: home}}, d.isVersionActive(clusterconfig.SplitJoinVersion)
+	groups := []readGroup{{target: home}}
 	for readIndex, read := range reads {
 		var group *readGroup
 		for key := read.Start; group == nil || (read.Reverse && bytes.Compare(key, read.End) < 0); key = group.bounds.End {
@@ -86,7 +85,7 @@ func (d *database) groupReads(ctx context.Context, home target, reads []kv.Read)
 			}
 			group = &groups[index]
 		}
-		if read.IndexJoin && (!allowsJoin || !read.Selection.UsesRows() || !group.bounds.ContainsSpan(read.Selection.RowSpan)) {
+		if read.IndexJoin && (!read.Selection.UsesRows() || !group.bounds.ContainsSpan(read.Selection.RowSpan)) {
 			if read.Selection.UsesRows() {
 				read.Selection = nil
 			}

@@ -213,7 +213,7 @@ func (c *twoPhaseCommit) join(requests *requestGroup, err error) error {
 
 func (c *twoPhaseCommit) attempt(ctx context.Context) error {
 	c.task.CommitID, c.task.Version, c.failure = message.CommitID{}, 0, message.Response{}
-	c.decision.SizeDelta, c.decision.WrittenSize = 0, c.decision.GetNotificationSize()
+	c.decision.SizeDelta, c.decision.WrittenSize = 0, 0
 	register, response := message.Request{Body: &message.Register{Spans: c.task.Spans, IsStaged: c.isStaged, Size: c.writes.totalSize}}, new(message.Response)
 	// Home verifies that a pipelined snapshot is durable. Validation would accept a value that was never applied.
 	register.Snapshot, register.Locker = c.snapshot, c.makeLocker(kv.LockWait)

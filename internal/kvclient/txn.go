@@ -41,8 +41,6 @@ type txn struct {
 	writes           writeBuffer
 	drops            []droppedSpan
 	forwardedCommits []kv.ForwardedCommit
-	// notifications may be nil.
-	notifications *notificationSet
 	// schemaChangedAt is the position of the first MarkSchemaChanged, or zero.
 	schemaChangedAt kv.Savepoint
 
@@ -244,7 +242,6 @@ func (t *txn) discardWrites(savepoint kv.Savepoint) {
 	t.locks.deferred.rollBackTo(savepoint)
 	clear(t.rows.lockedRows)
 	t.writes.rollBackTo(savepoint)
-	t.discardNotifications(savepoint)
 	t.growth.invalidateMeasurement()
 	t.conditions.pending = slices.DeleteFunc(t.conditions.pending, func(condition pendingCondition) bool { return condition.position >= savepoint })
 	t.drops = slices.DeleteFunc(t.drops, func(drop droppedSpan) bool { return drop.position >= savepoint })
@@ -356,7 +353,6 @@ func (t *txn) Rollback() {
 	t.locks = lockState{options: t.locks.options}
 	t.meter.Shrink(t.readSetSize)
 	t.writes.close()
-	t.discardNotifications(0)
 	t.growth.releaseBufferedSize()
 	t.reads, t.readSetSize, t.drops, t.schemaChangedAt = t.reads.recycle(), 0, nil, 0
 	t.rows, t.conditions, t.patches = rowLocks{txn: t}, conditionSet{txn: t}, patchSet{txn: t}

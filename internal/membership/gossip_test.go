@@ -147,27 +147,6 @@ func TestListOldestPerDomain(t *testing.T) {
 	require.Equal(t, []Member{view.Members[1], view.Members[3]}, view.ListOldestPerDomain(2))
 }
 
-func TestRendezvousChoosesEachMemberEquallyOften(t *testing.T) {
-	const memberCount, limit = 600, 3
-	for _, domainCount := range []int{3, memberCount / 3} {
-		var members []Member
-		for index := range memberCount {
-			members = append(members, Member{NodeID: kv.NodeID(index + 1), Address: fmt.Sprint(index), FailureDomain: fmt.Sprint(index * domainCount / memberCount), IsLive: true})
-		}
-		view, choiceCounts := NewView(members), map[kv.NodeID]int{}
-		for _, local := range members {
-			chosen := view.ListRendezvousPerDomain(local, limit)
-			require.Len(t, chosen, limit)
-			for index, member := range chosen {
-				require.NotEqual(t, local.NodeID, member.NodeID)
-				require.Equal(t, index+1 == domainCount, member.FailureDomain == local.FailureDomain)
-				choiceCounts[member.NodeID]++
-				require.Less(t, choiceCounts[member.NodeID], 5*limit)
-			}
-		}
-	}
-}
-
 func TestJoinAddressesAreTriedWhileFewMembersAreLive(t *testing.T) {
 	view := &View{Members: []Member{{NodeID: 1, Address: "a"}, {NodeID: 2, Address: "b"}, {NodeID: 4, Address: "d", IsLive: true}}}
 	for range 10 {

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -81,30 +80,9 @@ func (v *View) CountLive() int {
 }
 
 // ListOldestPerDomain returns the live members with the lowest IDs of up to limit failure domains.
-func (v *View) ListOldestPerDomain(limit int) []Member { return selectFirstPerDomain(v.Members, limit) }
-
-// ListRendezvousPerDomain returns other live members of up to limit failure domains, with that of local last. Rendezvous hashing
-// orders them, so each member is in equally many results, and a join or a failure changes few results.
-func (v *View) ListRendezvousPerDomain(local Member, limit int) []Member {
-	computeRank := func(member Member) uint64 {
-		if member.FailureDomain == local.FailureDomain {
-			return hashNodePair(local.NodeID, member.NodeID) | 1<<63
-		}
-		return hashNodePair(local.NodeID, member.NodeID) &^ (1 << 63)
-	}
-	others := slices.DeleteFunc(slices.Clone(v.Members), func(member Member) bool { return member.NodeID == local.NodeID })
-	slices.SortFunc(others, func(a, b Member) int { return cmp.Compare(computeRank(a), computeRank(b)) })
-	return selectFirstPerDomain(others, limit)
-}
-
-// hashNodePair has the same result in every process.
-func hashNodePair(first, second kv.NodeID) uint64 {
-	return rand.NewPCG(uint64(first), uint64(second)).Uint64()
-}
-
-func selectFirstPerDomain(candidates []Member, limit int) []Member {
+func (v *View) ListOldestPerDomain(limit int) []Member {
 	var members []Member
-	for _, member := range candidates {
+	for _, member := range v.Members {
 		if len(members) == limit {
 			break
 		}

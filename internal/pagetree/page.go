@@ -3,8 +3,6 @@ package pagetree
 import (
 	"bytes"
 	"encoding/binary"
-
-	"github.com/baltra/baltradb/internal/prefetch"
 )
 
 // offsetSize is that of one element of a page's offset table.
@@ -54,8 +52,6 @@ func (p page) getValue(index int) []byte { return p.getString(2*index + 1) }
 
 // search returns the number of entries below key, and whether the next one has key.
 func (p page) search(key []byte) (index int, isFound bool) {
-	// The steps of the search would otherwise miss the cache one after another.
-	prefetch.LoadBytes(p)
 	for end := p.getCount(); index < end; {
 		middle := (index + end) / 2
 		switch order := bytes.Compare(p.getKey(middle), key); {

@@ -104,9 +104,6 @@ func (c *connection) finishCycle(err error) error {
 }
 
 func (c *connection) sendReady() error {
-	if err := c.session.DeliverNotifications(); err != nil {
-		return err
-	}
 	if changes := c.session.TakeParameterChanges(); changes != nil {
 		for name, value := range changes {
 			output, start := beginMessage(c.session.Output, 'S')

@@ -122,7 +122,6 @@ func (c *connection) readStatementMessage() (message, error) {
 		return next, nil
 	}
 	c.session.Suspend()
-	c.startIdleDelivery()
 	c.isIdle.Store(!c.session.IsInTransaction() && c.input.isEmpty())
 	return c.continueIdleRead(c.startIdleTimeout())
 }
@@ -140,7 +139,6 @@ func (c *connection) continueIdleRead(err error) (next message, _ error) {
 	}
 	err = c.convertReadError(err)
 	c.isIdle.Store(false)
-	c.endIdleDelivery(err)
 	c.session.Resume()
 	return next, err
 }
@@ -211,11 +209,6 @@ const maxWriteSize = 256 << 10
 // Send implements sql.Client. A client that does not read cannot hold a transaction or a result past the send timeout.
 func (c *connection) Send(output []byte) error {
 	c.task.YieldToBatch()
-	return c.SendWhileIdle(output)
-}
-
-// SendWhileIdle implements notification.Client. It is Send for any goroutine.
-func (c *connection) SendWhileIdle(output []byte) error {
 	for piece := range slices.Chunk(output, maxWriteSize) {
 		if timeout := c.session.GetSendTimeout(); timeout > 0 || c.hasWriteDeadline {
 			c.hasWriteDeadline = timeout > 0

@@ -115,13 +115,6 @@ func (s *Server) removeConnection(c *connection) {
 	delete(s.connections, c)
 }
 
-// CountConnections returns the number of open client connections, including tunnels.
-func (s *Server) CountConnections() int {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return len(s.connections)
-}
-
 // Shutdown stops accepting connections, and closes each one when it is outside a transaction. When ctx is done, it
 // interrupts the remaining ones and returns ctx's error.
 func (s *Server) Shutdown(ctx context.Context) error {

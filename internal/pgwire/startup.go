@@ -14,7 +14,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/peer"
-	"github.com/baltra/baltradb/internal/prefetch"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -262,7 +261,6 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 	// Authentication is long work, so it has not used the event loop.
 	if c.tcp != nil {
 		c.tcp.SetReader(c.task)
-		c.task.Footprint = prefetch.MakeFootprint(c).Add(c.idleReader.MakeFootprint())
 		c.resumeSession = func(*eventloop.Task) { c.runStage(func() error { return c.serveMessages(c.continueIdleRead(nil)) }) }
 	}
 	session, err := login.OpenSession(sql.SessionOptions{

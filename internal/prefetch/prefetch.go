@@ -6,7 +6,6 @@ package prefetch
 
 import (
 	"reflect"
-	"slices"
 	"unsafe"
 )
 
@@ -26,11 +25,6 @@ func loadRegions(regions []region)
 // LoadObject prefetches the first 4 KiB of *object.
 func LoadObject[T any](object *T) {
 	loadRegions([]region{makeRegion(uintptr(unsafe.Pointer(object)), unsafe.Sizeof(*object))})
-}
-
-// LoadBytes prefetches the first 4 KiB of data.
-func LoadBytes(data []byte) {
-	loadRegions([]region{makeRegion(uintptr(unsafe.Pointer(unsafe.SliceData(data))), uintptr(len(data)))})
 }
 
 // LoadStack prefetches the frames of the caller's callers.
@@ -54,11 +48,6 @@ func MakeFootprint(pointers ...any) (footprint Footprint) {
 		}
 	}
 	return footprint
-}
-
-// Add returns the footprint of both f and other.
-func (f Footprint) Add(other Footprint) Footprint {
-	return Footprint{slices.Concat(f.regions, other.regions)}
 }
 
 // LoadObjects prefetches the first 4 KiB of each object.

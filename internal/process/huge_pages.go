@@ -29,16 +29,10 @@ const (
 	collapsePauseFactor = 9
 	// Go's scavenger splits huge pages, so every region is collapsed again after recollapseInterval.
 	recollapseInterval = 2 * time.Minute
-	// A collapse that takes less than minCopyTime has found a huge page, and copied nothing.
-	minCopyTime = 50 * time.Microsecond
 )
 
 // pageCollapser holds the addresses of the regions that it has collapsed.
-type pageCollapser struct {
-	collapsed map[uintptr]bool
-	// hasFreeHugePage is set if no collapse has used the page of the last prefaultFreeHugePage.
-	hasFreeHugePage bool
-}
+type pageCollapser struct{ collapsed map[uintptr]bool }
 
 // maintainHugePages runs for the rest of the process's life, unless the system has no huge pages.
 func maintainHugePages() {
@@ -65,10 +59,9 @@ func canCollapsePages() bool {
 
 func (c *pageCollapser) runPass() {
 	startTime := clock.System.Now()
-	c.hasFreeHugePage = false
 	for _, address := range listAnonymousRegions() {
 		if !c.collapsed[address] && isResident(address) {
-			c.collapseRegion(address)
+			collapseRegion(address)
 			c.collapsed[address] = true
 			time.Sleep(collapsePauseFactor * (clock.System.Now() - startTime))
 			startTime = clock.System.Now()
@@ -105,15 +98,11 @@ func isResident(address uintptr) bool {
 }
 
 // collapseRegion keeps the region's content. After a failure its pages stay small.
-func (c *pageCollapser) collapseRegion(address uintptr) {
+func collapseRegion(address uintptr) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	if !c.hasFreeHugePage {
-		prefaultFreeHugePage()
-	}
-	startTime := clock.System.Now()
+	prefaultFreeHugePage()
 	adviseCollapse(address, hugePageSize)
-	c.hasFreeHugePage = clock.System.Now()-startTime < minCopyTime
 }
 
 func adviseCollapse(address, size uintptr) (hasSucceeded bool) {

@@ -1,8 +1,6 @@
 package process
 
 import (
-	"math"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/procfs"
@@ -23,19 +21,6 @@ func NewRegistry() *prometheus.Registry {
 	addCounter("node_write_calls_total", "Socket writes that carried those messages.", func() uint64 { return rpc.GetTraffic().WriteCount })
 	addCounter("process_write_calls_total", "Write system calls to nodes, clients and files. Zero without Linux's /proc.", countWriteCalls)
 	return registry
-}
-
-// RegisterMetrics adds the expiry of the certificate that is in use.
-func (s Security) RegisterMetrics(registerer prometheus.Registerer) {
-	registerer.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "baltradb_certificate_expiry_timestamp_seconds", Help: "Unix time at which the TLS certificate in use expires; +Inf without TLS.",
-	}, func() float64 {
-		if s.TLSConfig == nil {
-			return math.Inf(1)
-		}
-		certificate, _ := s.TLSConfig.GetCertificate(nil) // The callback of LoadCertificate never fails.
-		return float64(certificate.Leaf.NotAfter.Unix())
-	}))
 }
 
 func countWriteCalls() uint64 {

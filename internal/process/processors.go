@@ -7,7 +7,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
-	"github.com/baltra/baltradb/internal/eventloop"
 )
 
 // Go wakes an idle processor for almost every goroutine that becomes runnable, so a node with many of them spends up to
@@ -115,8 +114,7 @@ func adaptProcessorCount(minimizesProcessors bool) {
 				controller.recordSaturation()
 			}
 			count := controller.count
-			// The event loop wakes few threads, so spare processors cost it nothing. They serve new connections, bursts and the collector.
-			if eventloop.IsEnabled() || controller.previousLoad >= minCollectionLoad && readHeapState().isNearLongCollection() {
+			if controller.previousLoad >= minCollectionLoad && readHeapState().isNearLongCollection() {
 				count = min(2*count, limit)
 			}
 			if minimizesProcessors && limiter.addSample(current.subtract(previous), queueDelay) < minProcessorCount {

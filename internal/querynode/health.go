@@ -2,11 +2,11 @@ package querynode
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
 
-	"github.com/baltra/baltradb/internal/admin"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -38,13 +38,12 @@ func (h *healthState) checkHealth() error {
 	now := int64(clock.System.Now())
 	h.firstCheckTime.CompareAndSwap(0, now)
 	h.lastCheckTime.Store(now)
-	if count := h.failedIntervalCount.Load(); count != nil && count.Load() >= maxFailedIntervalCount {
+	if h.isStopping.Load() {
+		return errors.New("the node is stopping")
+	} else if count := h.failedIntervalCount.Load(); count != nil && count.Load() >= maxFailedIntervalCount {
 		return fmt.Errorf("storage has served no request of this node for %v", time.Duration(count.Load())*probeInterval)
 	}
 	h.startProbes()
-	if h.isStopping.Load() {
-		return admin.ErrDraining
-	}
 	return nil
 }
 

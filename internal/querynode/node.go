@@ -11,14 +11,12 @@ import (
 	"os"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/admin"
 	"github.com/baltra/baltradb/internal/admin/adminapi"
-	"github.com/baltra/baltradb/internal/admin/tokens"
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/eventloop"
@@ -53,8 +51,6 @@ type Config struct {
 	// AdminAddress serves the admin API and metrics; empty means HTTPAddress.
 	AdminAddress  string
 	FailureDomain string
-	// DrainTimeout is how long a stopping node waits for its clients to close their SQL connections.
-	DrainTimeout time.Duration
 	// QueryMemoryLimit bounds the memory of all running queries, in bytes.
 	QueryMemoryLimit int64
 	// ReadCacheMode defaults to readcache.ModeAuto. ReadCacheSize is in bytes; zero caches nothing.
@@ -108,10 +104,7 @@ func Run(ctx context.Context, config Config) error {
 	if err := clusterStore.CheckFlags(); err != nil {
 		config.Logger.Error("a flag differs from the cluster's backup setting", "error", err)
 	}
-	// The read cache and the health probes run until the drain has ended.
-	nodeContext, stopNode := context.WithCancel(context.WithoutCancel(ctx))
-	defer stopNode()
-	n := newNode(nodeContext, config, controlClient, clusterStore, credentials)
+	n := newNode(ctx, config, controlClient, clusterStore, credentials)
 	defer n.peers.Close()
 	defer n.engine.Close()
 	return n.serve(ctx)
@@ -134,14 +127,11 @@ type node struct {
 func newNode(ctx context.Context, config Config, controlClient *control.Client, clusterStore *backup.ClusterStore, credentials *rpc.Credentials) *node {
 	identity, registry := controlClient.GetIdentity(), process.NewRegistry()
 	registerEventLoopGauge(registry)
-	config.Security.RegisterMetrics(registry)
 	registry.MustRegister(prometheus.CollectorFunc(controlClient.GetSettingsCache().CollectMetrics))
 	health := &healthState{ctx: ctx}
 	sender := newTimedSender(controlClient.GetSender(), registry, health)
 	cache := newReadCache(ctx, config, controlClient.GetSender(), registry)
-	client := kvclient.New(kvclient.Config{
-		Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime, Settings: controlClient.GetSettingsCache(), OpenCache: cache.OpenDatabase,
-	})
+	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime, OpenCache: cache.OpenDatabase})
 	history := config.Backup
 	history.Store, history.Client, history.Logger = clusterStore.MakeDeferredStore(catalog.SelectUnusedSpans), client, config.Logger
 	history.SaveReplicaVersions = controlClient.SaveReplicaVersions
@@ -201,8 +191,6 @@ func (n *node) makeMuxes() map[string]*http.ServeMux {
 		Control:        n.control,
 		BackupStore:    n.clusterStore,
 		ListTokens:     listTokens,
-		Tokens:         tokens.NewStore(n.cluster, []byte(n.control.GetIdentity().AdminToken)),
-		Logger:         n.config.Logger,
 		ListStatements: n.listStatements,
 		CheckIndexes:   n.checkIndexes,
 		EndSessions:    n.engine.EndSessions,
@@ -258,7 +246,7 @@ func (n *node) serve(ctx context.Context) error {
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
 	defer context.AfterFunc(ctx, func() {
-		n.drainClients(serveContext)
+		n.health.leaveBalancer()
 		stopServing()
 	})()
 	group, ctx := errgroup.WithContext(serveContext)

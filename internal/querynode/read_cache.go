@@ -15,7 +15,6 @@ import (
 func newReadCache(ctx context.Context, config Config, router readcache.Router, registerer prometheus.Registerer) *readcache.Cache {
 	cache := readcache.New(ctx, readcache.Config{
 		Router: router, Runtime: eventloop.Runtime, Mode: cmp.Or(config.ReadCacheMode, readcache.ModeAuto), Size: config.ReadCacheSize,
-		MinReadRate: readcache.DefaultMinReadRate,
 	})
 	factory, statistics := promauto.With(registerer), &cache.Statistics
 	addCounter := func(name, help string, count *atomic.Int64) {

@@ -4,8 +4,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"net"
-
-	"github.com/baltra/baltradb/internal/prefetch"
 )
 
 // IdleReader reads the first bytes of a request without waiting for them.
@@ -22,15 +20,6 @@ func MakeIdleReader(socket *Conn, transport net.Conn) IdleReader {
 		reader.buffers = makeTLSBuffers(secured)
 	}
 	return reader
-}
-
-// MakeFootprint returns the objects that a read or a write of the transport uses.
-func (r *IdleReader) MakeFootprint() prefetch.Footprint {
-	objects := []any{r.socket}
-	if secured, isTLS := r.transport.(*tls.Conn); isTLS {
-		objects = append(append(objects, secured), listCipherStates(secured)...)
-	}
-	return prefetch.MakeFootprint(objects...)
 }
 
 // Read returns ErrWouldBlock in place of waiting. Conn.SuspendReader may then follow.

@@ -30,19 +30,6 @@ func makeTLSBuffers(connection *tls.Conn) tlsBuffers {
 	return tlsBuffers{records: compactBuffer("rawInput")}
 }
 
-// listCipherStates returns pointers to the keys of both directions. No read or write may be running.
-func listCipherStates(connection *tls.Conn) (pointers []any) {
-	for _, direction := range []string{"in", "out"} {
-		state := reflect.ValueOf(connection).Elem().FieldByName(direction).FieldByName("cipher")
-		// A wrapper holds the nonce, and refers to the expanded key.
-		for state.Kind() == reflect.Interface && state.Elem().Kind() == reflect.Pointer && state.Elem().Elem().Kind() == reflect.Struct {
-			object := state.Elem().Elem()
-			pointers, state = append(pointers, reflect.NewAt(object.Type(), object.Addr().UnsafePointer()).Interface()), object.FieldByName("aead")
-		}
-	}
-	return pointers
-}
-
 // acquire precedes a read.
 func (b *tlsBuffers) acquire() {
 	if b.records != nil && b.holder == nil && b.records.Len() == 0 {

@@ -23,10 +23,6 @@ const (
 	ModeNever  Mode = "never"
 )
 
-// DefaultMinReadRate leaves all but viral databases to their leaders. A copy moves a read's work to the query node's event loop, where it
-// delays other statements, and saves CPU time only if many reads share a check. See journal/read-cache.md.
-const DefaultMinReadRate = 1000
-
 const (
 	// One database takes at most Config.Size / databaseShareDivisor.
 	databaseShareDivisor = 4
@@ -43,15 +39,13 @@ type Router interface {
 	SendToQuorum(ctx context.Context, quorum routing.Quorum, clusterKey, voters, request []byte) ([]byte, error)
 }
 
-// Config configures a Cache. Every field but MinReadRate is required.
+// Config configures a Cache. Every field is required.
 type Config struct {
 	Router  Router
 	Runtime clock.Runtime
 	Mode    Mode
 	// Size bounds the memory of all copies, in bytes.
 	Size int64
-	// MinReadRate is the reads per second that a database needs on this node before ModeAuto copies it.
-	MinReadRate int64
 }
 
 // Statistics counts a cache's events.

@@ -34,8 +34,8 @@ type state struct {
 // databaseCopy follows one change stream, from its load until it is dropped.
 type databaseCopy struct {
 	database *database
-	// missCount is the number of reads that have started the load, which fails above maxLoadSize bytes.
-	missCount, maxLoadSize int64
+	// missCount is the number of reads that have started the load.
+	missCount int64
 
 	mutex sync.Mutex
 	// loadCost is in reads.
@@ -69,13 +69,10 @@ func (c *databaseCopy) findStateLocked(target kvclient.CacheTarget) *state {
 	return nil
 }
 
-func (c *databaseCopy) covers(target kvclient.CacheTarget, availableSize int64) bool {
+func (c *databaseCopy) covers(target kvclient.CacheTarget) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.size > availableSize {
-		c.dropLocked()
-		return false
-	} else if c.bypassDuration != 0 && c.database.cache.config.Runtime.Now() < c.bypassUntil {
+	if c.bypassDuration != 0 && c.database.cache.config.Runtime.Now() < c.bypassUntil {
 		return false
 	} else if target.Snapshot == 0 {
 		c.txnCount++

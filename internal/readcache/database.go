@@ -17,8 +17,6 @@ const (
 	writtenBytesPerRead, eventsPerRead = 12 << 10, 4
 	// Each copy that has not repaid its load doubles the misses that the next one needs, up to maxPenalty times.
 	maxPenalty = 8
-	// A load leaves 1/memoryMarginDivisor of the database's available memory, so that small statements do not drop the copy.
-	memoryMarginDivisor = 8
 	// After maxMissGap without a miss, the count starts again, because home may have evicted the database.
 	maxMissGap = 10 * time.Second
 )
@@ -37,24 +35,19 @@ type database struct {
 }
 
 // Covers implements kvclient.DatabaseCache.
-func (d *database) Covers(target kvclient.CacheTarget, availableSize int64) bool {
+func (d *database) Covers(target kvclient.CacheTarget) bool {
 	if current := d.current.Load(); current != nil {
-		return current.covers(target, availableSize)
+		return current.covers(target)
 	}
-	d.recordMiss(min(d.cache.getMaxDatabaseSize(), availableSize-availableSize/memoryMarginDivisor))
+	d.recordMiss()
 	return false
 }
 
-func (d *database) recordMiss(maxSize int64) {
+func (d *database) recordMiss() {
 	now := d.cache.config.Runtime.Now()
 	if now-time.Duration(d.lastMissAt.Swap(int64(now))) > maxMissGap {
 		d.missCount.Store(0)
 		d.loadedSize.Store(0)
-	}
-	// The count also starts again once it is behind MinReadRate, so that a long, slow period does not hide a fast one.
-	minReadRate, elapsed := d.cache.config.MinReadRate, now-time.Duration(d.firstMissAt.Load())
-	if elapsed > time.Second && float64(d.missCount.Load()) < float64(minReadRate)*elapsed.Seconds() {
-		d.missCount.Store(0)
 	}
 	missCount := d.missCount.Add(1)
 	if missCount == 1 {
@@ -63,10 +56,10 @@ func (d *database) recordMiss(maxSize int64) {
 	// Pages add about a quarter to the size of short rows and index entries.
 	size := max(1, d.source.GetStorageBytes()*5/4)
 	loadCost := computeLoadCost(max(size, d.loadedSize.Load()))
-	if d.cache.config.Mode == ModeAuto && (missCount < max(minReadRate, loadCost<<d.penalty.Load()) || missCount%loadReadCount != 0) || size > maxSize {
+	if d.cache.config.Mode == ModeAuto && (missCount < loadCost<<d.penalty.Load() || missCount%loadReadCount != 0) || size > d.cache.getMaxDatabaseSize() {
 		return
 	}
-	loaded := &databaseCopy{database: d, missCount: missCount, maxLoadSize: maxSize, loadCost: loadCost, sweptAt: now}
+	loaded := &databaseCopy{database: d, missCount: missCount, loadCost: loadCost, sweptAt: now}
 	if !d.current.CompareAndSwap(nil, loaded) {
 		return
 	}

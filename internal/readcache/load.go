@@ -73,7 +73,7 @@ func (c *databaseCopy) recordLoadedSize(size int64) bool {
 	c.loadCost = computeLoadCost(size)
 	c.credit = c.loadCost
 	isPaid := c.loadCost <= maxLoadCostPerMiss*c.missCount || c.database.cache.config.Mode == ModeAlways
-	return isPaid && size <= c.maxLoadSize && !c.isDropped && c.resizeLocked(max(c.size, size))
+	return isPaid && !c.isDropped && c.resizeLocked(max(c.size, size))
 }
 
 // catchUp fetches the events that did not fit in the reply to a freshness check.

@@ -19,8 +19,8 @@ const (
 	maxReadCost = admission.Cost(admission.TimeSlice)
 	// manyReadCount is the number of reads above which storage treats a request as long.
 	manyReadCount = 48
-	// maxResultSize bounds what a statement allocates before it is charged the memory. Only a large row exceeds it.
-	// Home limits the replies with such rows that are in flight.
+	// maxResultSize bounds what a statement holds while it waits for that slot, which is before it is charged the memory. Only a large
+	// row exceeds it. Home limits the replies with such rows that are in flight.
 	maxResultSize = 512 << 10
 	// maxPooledSize is the largest buffer that is kept for reuse.
 	maxPooledSize = 1 << 20
@@ -35,32 +35,29 @@ type evaluator struct {
 var evaluatorPool = sync.Pool{New: func() any { return new(evaluator) }}
 
 // Read implements kvclient.DatabaseCache. It leaves any error for home to report.
-func (d *database) Read(target kvclient.CacheTarget, body *message.Read) (response message.Response, usage kvclient.CacheUsage, isAnswered bool) {
+func (d *database) Read(target kvclient.CacheTarget, body *message.Read) (response message.Response, isAnswered bool) {
 	current := d.current.Load()
 	if current == nil {
-		return response, usage, false
+		return response, false
 	}
 	source := current.useState(target)
 	if source.tree == nil {
-		return response, usage, false
+		return response, false
 	}
 	e := evaluatorPool.Get().(*evaluator)
 	e.reader.ResetToCopy(source.tree)
-	isPartial, err := e.executeReads(body, &response)
-	response.Version = cmp.Or(target.Snapshot, source.lastVersion)
-	size, pairCount := measureResults(&response)
-	usage = kvclient.CacheUsage{RequestCost: admission.ReadRequestCost + e.reader.GetDeferredCost(), WorkCost: e.reader.Cost, ResultSize: size, IsPartial: isPartial}
-	if isAnswered = err == nil && size <= maxResultSize; isAnswered {
-		copyResults(&response, size, pairCount)
+	err := e.executeReads(body, &response)
+	response.Version, response.Cost = cmp.Or(target.Snapshot, source.lastVersion), e.reader.Cost
+	if isAnswered = err == nil && tryCopyResults(&response); isAnswered {
 		d.cache.Statistics.ReadCount.Add(1)
 	}
 	if e.reader.GetBufferedSize() <= maxPooledSize {
 		evaluatorPool.Put(e)
 	}
-	return response, usage, isAnswered
+	return response, isAnswered
 }
 
-func (e *evaluator) executeReads(body *message.Read, response *message.Response) (isPartial bool, err error) {
+func (e *evaluator) executeReads(body *message.Read, response *message.Response) (err error) {
 	maxCost := invariants.VaryValue("maxCachedReadCost", maxReadCost, admission.SeekCost)
 	options := mvcc.ReadOptions{MaxCost: maxCost, IsLong: len(body.Reads) > manyReadCount}
 	if body.Program != nil {
@@ -71,14 +68,11 @@ func (e *evaluator) executeReads(body *message.Read, response *message.Response)
 		response.Results = response.Results[:index+1]
 		response.Results[index], err = e.reader.Read(body.Reads[index], options)
 	}
-	if count := len(response.Results); count > 0 && e.reader.Cost > maxCost {
-		isPartial = count < len(body.Reads) || response.Results[count-1].Resume != nil
-	}
 	if err == nil && len(body.PrefetchHints) > 0 {
 		options.MaxCost = e.reader.Cost + maxCost
 		response.Prefetched, err = e.reader.Prefetch(nil, body.PrefetchHints, response.Results, options)
 	}
-	return isPartial, err
+	return err
 }
 
 // resultBuffer holds the results of one Read. A result that aliased a page would retain more memory than its statement is charged for.
@@ -96,7 +90,9 @@ func visitResults(response *message.Response, visit func(*kv.Result)) {
 	}
 }
 
-func measureResults(response *message.Response) (size, pairCount int) {
+// tryCopyResults returns false if the results exceed maxResultSize.
+func tryCopyResults(response *message.Response) bool {
+	size, pairCount := 0, 0
 	visitResults(response, func(result *kv.Result) {
 		size, pairCount = size+len(result.Packed)+len(result.JoinedKeys)+len(result.Resume), pairCount+len(result.Pairs)
 		for index := range result.Pairs {
@@ -107,16 +103,15 @@ func measureResults(response *message.Response) (size, pairCount int) {
 	for index := range response.Prefetched {
 		size += len(response.Prefetched[index].Start)
 	}
-	return size, pairCount
-}
-
-// copyResults takes the results of measureResults.
-func copyResults(response *message.Response, size, pairCount int) {
+	if size > maxResultSize {
+		return false
+	}
 	buffer := resultBuffer{make([]byte, 0, size), make([]kv.Pair, 0, pairCount)}
 	visitResults(response, buffer.copyResult)
 	for index := range response.Prefetched {
 		response.Prefetched[index].Start = buffer.copyBytes(response.Prefetched[index].Start)
 	}
+	return true
 }
 
 // copyBytes returns nil for an empty value, as a decoded reply has.

@@ -8,18 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/eventloop"
 )
 
-// Urgency says how long a request may wait to share a write with others.
-type Urgency uint8
-
-const (
-	// UrgencyHigh waits at most for the current batch of the event loop.
-	UrgencyHigh Urgency = iota
-	// UrgencyNormal also waits for the send period of a busy event loop.
-	UrgencyNormal
-	// UrgencyLow also waits for a send window outside the event loop.
-	UrgencyLow
-)
-
 // Call is a request in flight. It needs exactly one Wait or Cancel.
 type Call struct {
 	connection *connection
@@ -32,7 +20,7 @@ type Call struct {
 
 var callPool = sync.Pool{New: func() any { return new(Call) }}
 
-func (c *connection) startCall(method Method, parts [][]byte, urgency Urgency) (*Call, error) {
+func (c *connection) startCall(method Method, parts [][]byte, isDeferrable bool) (*Call, error) {
 	call := callPool.Get().(*Call)
 	c.mutex.Lock()
 	if c.closeError != nil {
@@ -49,10 +37,10 @@ func (c *connection) startCall(method Method, parts [][]byte, urgency Urgency) (
 	var err error
 	switch window := time.Duration(c.windowSizer.window.Load()); {
 	case eventloop.IsAttached():
-		err = c.writeFromLoop(header, parts, urgency != UrgencyHigh)
-	case urgency == UrgencyLow && callCount >= minPingWindowCallCount && c.hasFastNetwork():
+		err = c.writeInBatch(header, parts)
+	case isDeferrable && callCount >= minPingWindowCallCount && c.hasFastNetwork():
 		err = c.writeAfterPong(header, parts)
-	case urgency == UrgencyLow && window > 0:
+	case isDeferrable && window > 0:
 		err = c.deferFrame(header, parts, window)
 	default:
 		err = c.writeFrame(header, parts, callCount >= batchingThreshold)

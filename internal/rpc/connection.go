@@ -101,12 +101,10 @@ func (c *connection) writeFrame(header frameHeader, parts [][]byte, expectsMore 
 	return err
 }
 
-// writeFromLoop sends a frame with the others of the event loop's batch or, if isDeferred is set, of its send period.
-func (c *connection) writeFromLoop(header frameHeader, parts [][]byte, isDeferred bool) error {
-	mustFlush, err := c.writer.queueFrame(header, parts, isDeferred)
-	if mustFlush && isDeferred {
-		eventloop.FlushAfterPeriod(windowFlusher{c.writer})
-	} else if mustFlush {
+// writeInBatch sends a frame with the others of the event loop's batch.
+func (c *connection) writeInBatch(header frameHeader, parts [][]byte) error {
+	isFlusher, err := c.writer.queueFrame(header, parts, false)
+	if isFlusher {
 		eventloop.FlushAfterBatch(c.writer)
 	}
 	return err

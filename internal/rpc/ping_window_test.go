@@ -21,7 +21,7 @@ func TestBusyConnectionHoldsDeferrableCallsUntilThePong(t *testing.T) {
 	const heldCount = 5
 	calls := make([]*Call, minPingWindowCallCount+1+heldCount)
 	for index := range calls {
-		calls[index], err = peer.StartCallWithUrgency(MethodConfirm, UrgencyLow)
+		calls[index], err = peer.StartDeferrableCall(MethodConfirm)
 		require.NoError(t, err)
 		require.Eventually(t, func() bool {
 			established.writer.mutex.Lock()

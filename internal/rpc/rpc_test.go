@@ -338,7 +338,7 @@ func TestDeferredCallsLeaveWithTheWindowOrWithAnotherCall(t *testing.T) {
 		peer.established.Load().windowSizer.window.Store(int64(window))
 		var calls []*Call
 		for index := range 10 {
-			call, err := peer.StartCallWithUrgency(MethodKV, UrgencyLow, []byte{byte(index)})
+			call, err := peer.StartDeferrableCall(MethodKV, []byte{byte(index)})
 			require.NoError(t, err)
 			calls = append(calls, call)
 		}

@@ -115,11 +115,6 @@ func (w *writer) flushOnce() {
 // Flush implements eventloop.Flusher.
 func (w *writer) Flush() { w.flushOnce() }
 
-// windowFlusher is the eventloop.Flusher of deferred frames.
-type windowFlusher struct{ writer *writer }
-
-func (f windowFlusher) Flush() { f.writer.endWindow() }
-
 // flushLater leaves the write to runFlusher, so that the frames that follow at once share it.
 func (w *writer) flushLater() { w.wakeUp <- struct{}{} }
 

@@ -30,7 +30,7 @@ func (s *Session) checkBudget() error {
 	if err := s.admitWork(s.runner.GetStage()); err != nil || !s.runner.IsNewWork() {
 		return err
 	}
-	return s.meter.WaitForAdmission()
+	return s.meter.WaitForTurn()
 }
 
 // PaceActivityQuery lets a throttled app find and cancel its statements, at the rate of its logins.
@@ -50,7 +50,7 @@ func (s *Session) waitBeforeParsing(text string) error {
 		return nil
 	}
 	s.startStatementTimer()
-	return s.failOnError(s.meter.WaitForAdmission())
+	return s.failOnError(s.meter.WaitForTurn())
 }
 
 // waitBeforeBinding is waitBeforeParsing for a prepared statement.

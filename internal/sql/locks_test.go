@@ -5,15 +5,11 @@ import (
 	"strconv"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/baltra/baltradb/internal/pgwire"
-	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
-	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
 // forEachLayout runs test with two connections to a database of one range, and to one with a range per index.
@@ -135,8 +131,7 @@ func TestRowLocksConflictAsInPostgreSQL(t *testing.T) {
 
 func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 	const upsert = "INSERT INTO member VALUES (2, 0, 'ann') ON CONFLICT (name) DO UPDATE SET seen = member.seen + 1"
-	storageClock := storagetest.NewRunningClock(t)
-	node := sqltest.StartNodeWithOptions(t, storagetest.NewClusterWithClock(t, storageClock), sql.Options{}, pgwire.Options{})
+	node := sqltest.StartNode(t)
 	testCases := []struct{ held, requested, expected string }{
 		{"SELECT 1 FROM member WHERE id = 9 FOR UPDATE", "INSERT INTO member VALUES (9)", "55P03"},
 		{"UPDATE member SET seen = 1 WHERE id = 1 AND seen = 5", "UPDATE member SET seen = 2 WHERE id = 1", ""},
@@ -189,13 +184,7 @@ func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 			block.Run("CREATE TABLE badge (member_id int REFERENCES member)")
 		}
 		block.Run("BEGIN; " + testCase.held)
-		deadline := storageClock.Now() + 8*time.Second
-		go func() {
-			for storageClock.Now() < deadline && t.Context().Err() == nil {
-				time.Sleep(10 * time.Millisecond)
-			}
-			_ = other.CancelRequest(t.Context()) // The statement, and the test, may have ended.
-		}()
+		other.Run("SET statement_timeout = '8s'")
 		finishers = append(finishers, startStatement(t, other, testCase.requested))
 	}
 	for index, testCase := range testCases {

@@ -169,7 +169,7 @@ func TestCursorThatFailsToOpenReleasesItsRows(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	app := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20, Registerer: registry}).CreateDatabase("shop"))
 	const query = `SELECT CASE WHEN g <= 70 THEN repeat('x', 100000 + g) ELSE ROW(ROW(ROW(repeat('"', 200000 + g))))::text END FROM generate_series(1, 71) g`
-	for _, text := range []string{"DECLARE c CURSOR WITH HOLD FOR " + query, "DO $$ DECLARE c CURSOR FOR " + query + "; BEGIN OPEN c; MOVE ALL IN c; END $$"} {
+	for _, text := range []string{"DECLARE c CURSOR WITH HOLD FOR " + query, "DO $$ DECLARE c CURSOR FOR " + query + "; BEGIN OPEN c; END $$"} {
 		require.Equal(t, "53200", app.TryRun(text))
 		require.Less(t, getMetric(t, registry, "memory_bytes"), float64(4<<20), text)
 	}
@@ -280,8 +280,8 @@ func TestOthersCatchesOnlyTheErrorsThatPostgreSQLHas(t *testing.T) {
 		{"SELECT 1", "PERFORM chr(0)", "OTHERS", ""},
 		{"SELECT 1", "PERFORM array_remove(ARRAY[[1]], 1)", "OTHERS", ""},
 		{"SELECT 1", "EXECUTE 'COMMIT'", "OTHERS", ""},
-		{"SELECT 1", "LOAD 'news'", "OTHERS", "0A000"},
-		{"SELECT 1", "LOAD 'news'", "feature_not_supported", ""},
+		{"SELECT 1", "LISTEN news", "OTHERS", "0A000"},
+		{"SELECT 1", "LISTEN news", "feature_not_supported", ""},
 		{"SELECT 1", "CREATE ROLE reader", "OTHERS", ""},
 		{"SELECT 1", "CREATE EXTENSION missing", "OTHERS", ""},
 	} {

@@ -40,7 +40,6 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 		n.storeRollbackTime(time.Now())
 	}
 	config.AskWitnesses = n.askStoreWitnesses
-	config.CountNodes = func() int { return n.gossip.GetView().CountLive() }
 	config.ReportCutOff = func(isCutOff bool) { n.controller.ReportBackupCutOff(isCutOff) }
 	n.uploader, n.collector = backup.NewUploader(config, backup.DefaultInterval), backup.NewCollector(config)
 	return n.uploader

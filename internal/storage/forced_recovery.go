@@ -122,7 +122,7 @@ func (n *node) handleApplyRecovery(ctx context.Context, version kv.Version) (non
 	}
 	makeCommand := func(span keys.Span, state []byte) (*replica.Command, error) {
 		return n.server.MakeRecoveryCommand(concurrency.ForcedRecovery{
-			Version: plan.Version, WallTime: plan.GetStepTime(span), IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID, keys.RecoveryEpochID},
+			Version: plan.Version, WallTime: plan.GetStepTime(span), IsDeleted: isDeleted, SystemSequenceIDs: []uint32{nodeSequence.ID, rangeSequence.ID},
 		}, span, state)
 	}
 	recoveryError, err := awaitResult(ctx, func(done func(error)) {

@@ -41,8 +41,7 @@ type nodeRecord struct {
 	RetiredNodeIDs []kv.NodeID `json:",omitempty"`
 	// BackupDirectory is the directory store of storage format 3.
 	BackupDirectory struct{ Path string } `json:",omitzero"`
-	// HasSavedDiskVersion means that the backup store has received one, or that this release has created the directory. Storage
-	// formats 1 and 2 save none, so only a copy of such a directory can be the rollback of an upgrade.
+	// HasSavedDiskVersion means that the backup store has received one. Storage formats 1 and 2 save none.
 	HasSavedDiskVersion bool `json:",omitempty"`
 	// RollbackTime is that of a start with Config.AcceptsOldDisk or after the rollback of an upgrade, until the backup has recorded it.
 	RollbackTime time.Time `json:",omitzero"`
@@ -92,7 +91,7 @@ func (n *node) updateRecord(update func(record *nodeRecord) error) error {
 func (n *node) adoptState(state control.NodeState, needsBootstrap bool) error {
 	return n.updateRecord(func(record *nodeRecord) error {
 		if record.NodeID == 0 {
-			*record = nodeRecord{NodeState: state, NeedsBootstrap: needsBootstrap, HasSavedDiskVersion: true}
+			*record = nodeRecord{NodeState: state, NeedsBootstrap: needsBootstrap}
 		} else if record.Identity.ClusterID != state.Identity.ClusterID {
 			return control.ErrAlreadyInitialized
 		}

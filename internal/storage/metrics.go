@@ -123,7 +123,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	output <- prometheus.MustNewConstMetric(patchedTablesMetric, prometheus.CounterValue, float64(m.earlierPatchCount+n.store.GetPatchCount()))
 	gauges[connectionsMetric] = int64(n.endpoint.GetConnectionCount())
 	gauges[liveMembersMetric] = int64(view.CountLive())
-	if isDegraded, _ := n.controller.DescribeLocalNode(); isDegraded || n.store.IsDiskUnverified() {
+	if isDegraded, _ := n.controller.DescribeLocalNode(); isDegraded || n.store.IsWithheld() {
 		gauges[degradedMetric] = 1
 	}
 	servedShare, servedBounds := n.measureServedRanges()

@@ -117,13 +117,13 @@ type node struct {
 	controller       *placement.Controller
 	routeServer      *routing.Server
 	storeCoordinator *backup.StoreCoordinator
-	// storeObserver, uploader and collector are nil without a backup store.
-	storeObserver *observer
-	uploader      *backup.Uploader
-	collector     *backup.Collector
-	queryNodes    queryNodeList
-	diskVersions  *diskVersionTable
-	background    sync.WaitGroup
+	// storeWitness, uploader and collector are nil without a backup store.
+	storeWitness *witness
+	uploader     *backup.Uploader
+	collector    *backup.Collector
+	queryNodes   queryNodeList
+	diskVersions *diskVersionTable
+	background   sync.WaitGroup
 }
 
 func (n *node) run(ctx context.Context) (err error) {
@@ -243,10 +243,10 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.store.Start()
 	n.routeServer.Handle(rpc.MethodKV, stallGuard{n})
 	n.routeServer.Handle(rpc.MethodRangeControl, n.mux)
-	n.diskVersions, n.storeObserver = newDiskVersionTable(), n.newStoreObserver(ctx)
+	n.diskVersions, n.storeWitness = newDiskVersionTable(), n.newStoreWitness(ctx)
 	n.registerProcedures()
 	n.startSettings(ctx)
-	n.background.Go(func() { n.runObserverExchanges(ctx) })
+	n.background.Go(func() { n.runWitnessExchanges(ctx) })
 	n.background.Go(func() { n.routeServer.PublishRoutes(ctx) })
 	n.background.Go(func() { n.controller.Run(ctx) })
 	n.background.Go(func() { n.engine.ScrubTables(ctx) })
@@ -305,7 +305,7 @@ func (n *node) openStore() (err error) {
 		LacksMajority: n.lacksMajority,
 		OnFailure:     func(err error) { n.failures <- err },
 
-		AwaitsObservers:     true,
+		AwaitsWitnesses:     true,
 		AcceptsOldDisk:      n.config.AcceptsOldDisk,
 		MaxBacklogBytes:     int(n.config.planMemory().requestMemorySize),
 		TryRunAfterHandlers: n.endpoint.TryRunAfterHandlers,

@@ -71,7 +71,7 @@ func (n *node) handleGetReport(context.Context, control.None) (control.NodeRepor
 	local := describeMember(member)
 	local.Release, local.MaxVersion = clusterconfig.Release, n.endpoint.GetMaxVersion()
 	local.IsDegraded, local.ReplicaGroup = n.controller.DescribeLocalNode()
-	local.IsDegraded = local.IsDegraded || n.store.IsDiskUnverified()
+	local.IsDegraded = local.IsDegraded || n.store.IsWithheld()
 	for _, status := range n.store.ListRanges(keys.ClusterSpan) {
 		local.ReplicaCount++
 		if status.LeaderNodeID == n.id {
@@ -89,7 +89,7 @@ func (n *node) handleListReplicas(_ context.Context, span keys.Span) ([]control.
 	for _, status := range n.store.ListRanges(span) {
 		reports = append(reports, control.ReplicaReport{
 			IsCorrupt:      status.IsQuarantined || n.store.IsDamaged(status.Descriptor.Span),
-			LaggingNodeIDs: status.ListLaggingNodes(), IsSuspended: n.store.IsSuspended(status.Descriptor.RangeID), IsDiskUnverified: n.store.IsDiskUnverified(),
+			LaggingNodeIDs: status.ListLaggingNodes(), IsSuspended: n.store.IsSuspended(status.Descriptor.RangeID), IsWithheld: n.store.IsWithheld(),
 			Route: makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount, AppliedIndex: status.AppliedIndex,
 			TargetReplicaCount: n.controller.GetTargetReplicaCount(status.Descriptor),
 		})
@@ -175,7 +175,7 @@ func (n *node) handleAnnouncement(_ context.Context, received control.Announceme
 	n.queryNodes.addNode(received.Node)
 	n.settings.ObserveSettings(received.Settings)
 	return control.AnnouncementReply{
-		DiskVersions: n.diskVersions.exchangeWithQueryNode(n.id, received.DiskVersions, n.listObserverNodes()), Settings: n.settings.GetSettings(),
+		DiskVersions: n.diskVersions.exchangeWithQueryNode(n.id, received.DiskVersions, n.listWitnessNodes()), Settings: n.settings.GetSettings(),
 	}, nil
 }
 

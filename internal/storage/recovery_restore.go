@@ -195,15 +195,10 @@ func (r *planRestorer) makeCopyName(name string) string {
 	return fmt.Sprintf("%.*s-unsaved-%s", maxCopiedNameLength, name, suffix)
 }
 
-// suspendDatabase reports a database without a header as lost. If only other ranges have lost commits, home does not know it. The gap
-// then ends the open transactions, which an unsuspension would let continue, and starts a base image without those commits.
+// suspendDatabase reports a database without a header as lost.
 func (r *planRestorer) suspendDatabase(ctx context.Context, name string, reason error) error {
 	report := recovery.DatabaseReport{Name: name, Outcome: recovery.OutcomeSuspended, Reason: reason.Error()}
-	_, err := r.client.UpdateDatabase(ctx, name, kv.DatabaseUpdate{IsSuspended: new(true)})
-	if err == nil {
-		err = r.client.OpenChangeLog(name).MarkGap(ctx)
-	}
-	if errors.Is(err, kv.ErrDatabaseNotFound) {
+	if _, err := r.client.UpdateDatabase(ctx, name, kv.DatabaseUpdate{IsSuspended: new(true)}); errors.Is(err, kv.ErrDatabaseNotFound) {
 		report.Outcome = recovery.OutcomeLost
 	} else if err != nil {
 		return err

@@ -48,7 +48,6 @@ type FleetOptions struct {
 	Connections   int           `json:"connections" placeholder:"N" help:"Limit on pooled connections. Default: one per active database, and 256."`
 	Warmup        time.Duration `default:"5s" json:"warmup_ns" help:"Length of the first phase."`
 	Duration      time.Duration `default:"30s" json:"duration_ns" help:"Length of the measured phase."`
-	SettleTimeout time.Duration `default:"3m" json:"-" help:"Longest wait, before the start, for the merges of the databases that the setup has isolated. 0s does not wait."`
 	Options
 }
 
@@ -105,7 +104,6 @@ func (o FleetOptions) validate() error {
 		checkRange("--probe-rate", o.ProbeRate, 0, maxRate),
 		checkRange("--connections", o.Connections, 0, maxConnectionCount),
 		checkRange("--clients", o.Clients, 0, maxConnectionCount),
-		checkRange("--settle-timeout", o.SettleTimeout, 0, maxPhaseDuration),
 		checkRange("--warmup", o.Warmup, 0, maxPhaseDuration),
 		checkRange("--duration", o.Duration, time.Second, maxPhaseDuration),
 	)
@@ -181,9 +179,6 @@ func (f *fleet) addBackgroundStreams() {
 // measureTenants runs all streams, and then verifies tenants.
 func (f *fleet) measureTenants(ctx context.Context, tenants []*activeTenant) (*report.Report, error) {
 	if err := f.openTenants(ctx, tenants); err != nil {
-		return nil, err
-	}
-	if err := f.waitForPlacement(ctx); err != nil {
 		return nil, err
 	}
 	if err := f.run(ctx); err != nil {

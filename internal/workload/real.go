@@ -50,14 +50,13 @@ type RealOptions struct {
 	SteadyConnections int      `group:"Noisy tests" default:"10" json:"steady_connections" help:"Pool size of each steady database."`
 	RunawayRows       int      `group:"Noisy tests" default:"4000" json:"runaway_rows" help:"Rows in the table that each test's runaway scans, joins and sorts."`
 
-	Idle          time.Duration `group:"Phases" default:"5s" json:"idle_ns" help:"Time with first queries alone."`
-	Warmup        time.Duration `group:"Phases" default:"4s" json:"warmup_ns" help:"Time in which the app mix is not measured yet."`
-	Mix           time.Duration `group:"Phases" default:"10s" json:"mix_ns" help:"Time without viral or runaway traffic."`
-	Ramp          time.Duration `group:"Phases" default:"5s" json:"ramp_ns" help:"Time in which the viral databases reach their peak rate."`
-	Duration      time.Duration `group:"Phases" default:"16s" json:"duration_ns" help:"Time at the full load."`
-	Failover      time.Duration `group:"Phases" json:"failover_ns" help:"Then lose a failure domain for this long, which is at least 6s. With --step run, cause that yourself, 2 s into the phase."`
-	Headroom      time.Duration `group:"Phases" json:"headroom_ns" help:"Then offer twice the full load for this long."`
-	SettleTimeout time.Duration `group:"Phases" default:"3m" json:"-" help:"Longest wait, before the start, for the merges of the databases that the setup has isolated. 0s does not wait."`
+	Idle     time.Duration `group:"Phases" default:"5s" json:"idle_ns" help:"Time with first queries alone."`
+	Warmup   time.Duration `group:"Phases" default:"4s" json:"warmup_ns" help:"Time in which the app mix is not measured yet."`
+	Mix      time.Duration `group:"Phases" default:"10s" json:"mix_ns" help:"Time without viral or runaway traffic."`
+	Ramp     time.Duration `group:"Phases" default:"5s" json:"ramp_ns" help:"Time in which the viral databases reach their peak rate."`
+	Duration time.Duration `group:"Phases" default:"16s" json:"duration_ns" help:"Time at the full load."`
+	Failover time.Duration `group:"Phases" json:"failover_ns" help:"Then lose a failure domain for this long, which is at least 6s. With --step run, cause that yourself, 2 s into the phase."`
+	Headroom time.Duration `group:"Phases" json:"headroom_ns" help:"Then offer twice the full load for this long."`
 	Options
 }
 
@@ -100,7 +99,7 @@ func (o RealOptions) makeFleetOptions() FleetOptions {
 	return FleetOptions{
 		Prefix: o.Prefix, Databases: o.Databases, ActivePercent: o.ActivePercent, Users: o.MedianKB * 1000 / app.BytesPerUser, SizeSigma: realSizeSigma,
 		Pages: true, Rate: rate, MigrationRate: rate / operationsPerMigration, ChurnRate: rate / operationsPerChurn,
-		Connections: o.Connections / o.GeneratorCount, Warmup: o.Warmup, Duration: o.Duration, SettleTimeout: o.SettleTimeout, Options: o.Options,
+		Connections: o.Connections / o.GeneratorCount, Warmup: o.Warmup, Duration: o.Duration, Options: o.Options,
 	}
 }
 
@@ -139,22 +138,18 @@ func newRealTest(environment Environment, options RealOptions) (*realTest, error
 // RunReal runs one generator's part of a step, which is setup, run or delete. The report is nil if the step measures nothing.
 func RunReal(ctx context.Context, environment Environment, step string, options RealOptions) (*report.Report, error) {
 	r, err := newRealTest(environment, options)
+	var result *report.Report
 	switch {
 	case err != nil || step != "run" && options.GeneratorIndex == 0:
 		return nil, err
 	case step != "run":
 		r.fleet.options.Step = step
 		return RunFleet(ctx, environment, r.fleet.options)
+	case options.GeneratorIndex == 0:
+		result, err = r.measureFirstQueries(ctx)
+	default:
+		result, err = r.measureLoad(ctx)
 	}
-	// The noisy tests choose their names by range, so the ranges must be final.
-	if err := r.waitForPlacement(ctx); err != nil {
-		return nil, err
-	}
-	measure := r.measureLoad
-	if options.GeneratorIndex == 0 {
-		measure = r.measureFirstQueries
-	}
-	result, err := measure(ctx)
 	if result != nil {
 		compactReport(result)
 	}

@@ -38,7 +38,6 @@ type VolumeOptions struct {
 	ViralRate     float64 `group:"Viral database" default:"20000" json:"viral_rate" help:"Its operations per second."`
 	ViralPoolSize int     `group:"Viral database" default:"256" json:"viral_pool_size" help:"Its number of connections."`
 	ClosedLoop    bool    `group:"Viral database" json:"closed_loop" help:"Keep all of its connections busy, in place of --viral-rate."`
-	BuildIndex    bool    `group:"Viral database" json:"build_index" help:"Run CREATE INDEX CONCURRENTLY on its largest table, from the second phase."`
 	Options
 }
 
@@ -130,26 +129,9 @@ func (v *volume) measureTraffic(ctx context.Context) (*report.Report, error) {
 	if err := v.openTenants(ctx, tenants); err != nil {
 		return nil, err
 	}
-	var buildError error
-	if v.options.BuildIndex {
-		v.tasks = append(v.tasks, func(ctx context.Context) { buildError = v.buildIndex(ctx) })
-	}
 	err := v.run(ctx)
-	err = cmp.Or(err, buildError)
 	if err == nil {
 		err = v.verifyTenants(ctx, tenants)
 	}
 	return v.recorder.Finish(), cmp.Or(err, v.checkSkippedSteps())
-}
-
-// buildIndex leaves the first phase as the baseline.
-func (v *volume) buildIndex(ctx context.Context) error {
-	v.sleepUntil(ctx, volumePhaseDuration)
-	return v.withConnection(ctx, v.makeName(0), func(connection *client.Connection) error {
-		if err := connection.Execute("CREATE INDEX CONCURRENTLY volume_build ON uuid_events (user_id, created_at)"); err != nil {
-			return err
-		}
-		v.recorder.AddNote("CREATE INDEX CONCURRENTLY ran from %v to %v.", volumePhaseDuration, v.getElapsed().Round(time.Millisecond))
-		return connection.Execute("DROP INDEX CONCURRENTLY volume_build")
-	})
 }

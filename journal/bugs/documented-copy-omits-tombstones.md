@@ -2,7 +2,7 @@
 
 **Found by** an independent tester (a model) of the operator's tools.
 
-**How it showed.** `b8828e1` deleted a database. After the upgrade and a change of the store, the operator copied what docs/operations/backup.md named, and `backup restore` returned the database.
+**How it showed.** `b8828e1` deleted a database. After the upgrade and a change of the store, the operator copied what docs/backup.md named, and `backup restore` returned the database.
 
 **Cause.** The procedure named only `recent/` and `archives/`. A cluster uploads its tombstones to a new store, but storage format 2 kept no record of a finished deletion.
 

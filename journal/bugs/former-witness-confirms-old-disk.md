@@ -13,4 +13,4 @@ Forgetting those versions was rejected: a former witness can hold the only evide
 
 **Cost.** A node that writes exchanges its version with up to nine nodes each second in place of three, until the former witnesses restart.
 
-**Tests.** `TestQueryNodeFollowsDiskVersionOfFormerObserver`, test/bugs/replication/former_witness_confirms_old_volume.
+**Tests.** `TestQueryNodeFollowsDiskVersionOfFormerWitness`, test/bugs/replication/former_witness_confirms_old_volume.

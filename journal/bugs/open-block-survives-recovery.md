@@ -17,9 +17,3 @@
 locked foreign key again. If home was unavailable, blocks continue until the pending request reaches it.
 
 **Tests.** `TestMarkedGapEndsOnlyEarlierSnapshots`. In test/bugs/replication: open_block_survives_recovery, open_block_corrupts_recovered_database and open_block_survives_recovery_of_part.
-
-## A regression
-
-The [recovery plan](../recovery-plan.md) restores a split database, and dropped the request to its home range. With `--skip-restore` or an unreadable backup it only suspends the database.
-After an unsuspension, a block counted 60 and then 33 rows, and committed. By reading, the backup also got no new base image. The test had been changed to the restoring path, and so passed.
-The suspension now sends that request too, and the test runs both paths.

@@ -13,6 +13,6 @@ The advice to drop `--backup-url` is given only for a store that cannot be read,
 **Rejected.** Accepting any store with an identity: a lone survivor creates one on an empty mount point. Letting the cluster write the object: it would not show that the former store's
 tombstones have arrived.
 
-**Cost.** One step by the operator, as for a [replaced directory](../../docs/operations/backup.md).
+**Cost.** One step by the operator, as for a [replaced directory](../../docs/backup.md).
 
 **Tests.** test/bugs/backup/recovery_after_store_change_is_refused. It is the tester's script, which followed the old advice, changed to follow the new one.

@@ -22,7 +22,7 @@ from 128 KiB on, which leaves that neighbor's price unchanged.
 | Inserts of such rows | 2.8, 1.9, 2.8 | 1.8, 1.7, 2.4 |
 | Replacements, whose price is unchanged | 1.6, 2.5, 1.9 | 1.7, 1.5, 2.0 |
 
-Single tries still exceed 2, as small statements do in the [calibration](../benchmarks-of-release-0-2.md#request-units).
+Single tries still exceed 2, as small statements do in the [calibration](../../docs/benchmarks.md#request-units).
 
 **Cost.** A write on five replicas costs 5/3 as many request units, and a confirmed wait of a long loop twice as many. The bytes of such large values cost half as much again.
 

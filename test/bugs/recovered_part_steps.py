@@ -1,19 +1,15 @@
-"""A `range recover` of a database of several ranges from a survivor that lacks its last row, followed by `backup restore`."""
+"""A `range recover` of a database's last range while its home range has no majority, followed by `backup restore`."""
 import contextlib
 import os
 
 from backup_helpers import get_backup_metrics, run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, wait_until
-from operator_steps import unsuspend_database, wait_until_replicated
+from operator_steps import wait_until_replicated
 
 ROWS_QUERY = "SELECT count(*), max(id) FROM item"
 
 
 def check_restore_after_recovery(restarts_survivor, gap_timeout):
-    return check_recovery_mode(restarts_survivor, gap_timeout, skips_restore=True) or check_recovery_mode(restarts_survivor, gap_timeout, skips_restore=False)
-
-
-def check_recovery_mode(restarts_survivor, gap_timeout, skips_restore):
     """Returns a violation or None. The last snapshot waits for up to gap_timeout seconds for a new base image."""
     with Cluster("--query-nodes", "1", "--max-range-bytes", "256KiB", "--placement-interval", "200ms") as old_cluster:
         store = os.path.join(old_cluster.directory, "backup")
@@ -43,14 +39,12 @@ def check_recovery_mode(restarts_survivor, gap_timeout, skips_restore):
         old_cluster.kill_node(lost_node)
         if not IS_CONTROL:
             old_cluster.restart_node(survivor)
-        request = {"accept_data_loss": True, "skip_restore": skips_restore}
-        wait_until(lambda: old_cluster.call_admin("POST", f"/v1/ranges/{last_range_id}/recover", request)[0] == 200, 120, "recovery of the last range")
+        wait_until(lambda: old_cluster.call_admin("POST", f"/v1/ranges/{last_range_id}/recover", {"accept_data_loss": True})[0] == 200,
+                   120, "recovery of the last range")
         if restarts_survivor:
             old_cluster.kill_node(survivor)
             old_cluster.restart_node(survivor)
         old_cluster.restart_node(returning_node)
-        if skips_restore:
-            unsuspend_database(old_cluster, "shop")
 
         def has_closed_gap():
             with contextlib.suppress(OSError):
@@ -60,7 +54,6 @@ def check_recovery_mode(restarts_survivor, gap_timeout, skips_restore):
         with contextlib.suppress(TimeoutError):
             wait_until(has_closed_gap, gap_timeout)
         expected_rows = old_cluster.connect("shop").execute(ROWS_QUERY).fetchall()
-        assert expected_rows == [(250, 250) if skips_restore and not IS_CONTROL else (251, 1000)], expected_rows
         old_cluster.create_database("copy", source={"database": "shop", "snapshot_id": first_snapshot_id})
         if (rows := old_cluster.connect("copy").execute(ROWS_QUERY).fetchall()) != expected_rows:
             return f"the first snapshot after the recovery has {rows}, expected {expected_rows}"

@@ -3,7 +3,7 @@ import time
 
 from cluster import Cluster, is_running
 from helpers import list_ranges
-from operator_steps import recover_unavailable_ranges, unsuspend_database, wait_until_replicated
+from operator_steps import recover_unavailable_ranges, wait_until_replicated
 
 ROW_COUNT = 6000
 
@@ -36,12 +36,10 @@ def find_nodes(cluster, node_ids):
     return [node for node in cluster.get_nodes("storage") if node["node_id"] in node_ids]
 
 
-def recover_from_survivor(cluster, survivor, lost_nodes, skips_restore=False):
+def recover_from_survivor(cluster, survivor, lost_nodes):
     for node in lost_nodes:
         cluster.kill_node(node)
     if not is_running(survivor["pid"]):
         cluster.restart_node(survivor)
     time.sleep(8)
-    recover_unavailable_ranges(cluster, skips_restore)
-    if skips_restore:
-        unsuspend_database(cluster, "shop")
+    recover_unavailable_ranges(cluster)

@@ -3,7 +3,6 @@
 package clients
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -36,16 +35,14 @@ func TestAlertRules(t *testing.T) {
 // balancedCluster is a cluster with TLS behind HAProxy.
 type balancedCluster struct {
 	*harness.Cluster
-	admin           *adminapi.Client
-	commonPort      int
-	portMap         string
-	certificateFile string
-	httpBalancer    client.HTTPEndpoint
+	admin        *adminapi.Client
+	commonPort   int
+	portMap      string
+	httpBalancer client.HTTPEndpoint
 }
 
 // startBalancedCluster uses deploy/haproxy.cfg with other addresses and files.
-func startBalancedCluster(t *testing.T, options harness.Options) balancedCluster {
-	options.StorageNodeCount, options.QueryNodeCount = 1, cmp.Or(options.QueryNodeCount, 6)
+func startBalancedCluster(t *testing.T) balancedCluster {
 	directory, basePort := t.TempDir(), harness.ReservePorts(t)
 	// HAProxy finds a certificate's key under this name.
 	certificateFile, keyFile := filepath.Join(directory, "tls.pem"), filepath.Join(directory, "tls.pem.key")
@@ -53,7 +50,7 @@ func startBalancedCluster(t *testing.T, options harness.Options) balancedCluster
 	tlsConfig.RootCAs.AddCert(processtest.WriteCertificate(t, certificateFile, keyFile))
 	affinityPorts := fmt.Sprintf("%d-%d", basePort+10, basePort+73)
 	c := balancedCluster{
-		Cluster: harness.StartCluster(t, options), commonPort: basePort, certificateFile: certificateFile,
+		Cluster: harness.StartCluster(t, harness.Options{StorageNodeCount: 1, QueryNodeCount: 6}), commonPort: basePort,
 		httpBalancer: client.HTTPEndpoint{URL: fmt.Sprint("https://127.0.0.1:", basePort+1), Client: &http.Client{Transport: &http.Transport{TLSClientConfig: tlsConfig}}},
 	}
 	var sqlServers, httpServers string
@@ -141,7 +138,7 @@ func (c balancedCluster) findMappedNode(t *testing.T, port uint16) *devcluster.N
 
 func TestLoadBalancerSteersDatabasesToTheirMappedNodes(t *testing.T) {
 	const maxNodeCount = 3
-	cluster := startBalancedCluster(t, harness.Options{})
+	cluster := startBalancedCluster(t)
 	var config *pgconn.Config
 	queryOverTCP := func() error {
 		connection, err := pgconn.ConnectConfig(t.Context(), config)
@@ -198,7 +195,7 @@ func TestLoadBalancerSteersDatabasesToTheirMappedNodes(t *testing.T) {
 }
 
 func TestLoadBalancerReturnsErrorsIfNoNodeIsHealthy(t *testing.T) {
-	cluster := startBalancedCluster(t, harness.Options{})
+	cluster := startBalancedCluster(t)
 	created, err := cluster.admin.CreateDatabase(t.Context(), "app", adminapi.DatabaseSettings{Budget: harness.LargeBudget})
 	require.NoError(t, err)
 	config, err := pgconn.ParseConfig(created.ConnectionURI)

@@ -10,7 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
-var extensionNames = []string{"pgcrypto", "pg_trgm", "unaccent", "citext", "fuzzystrmatch", "uuid-ossp", "vector", "cube", "earthdistance"}
+var extensionNames = []string{"pgcrypto", "pg_trgm", "unaccent", "citext", "fuzzystrmatch", "uuid-ossp"}
 
 // inputs holds the expressions for one type. A call gets each extreme input in each position, beside ordinary ones, and
 // then extreme inputs in all positions. Building one takes some tens of milliseconds.
@@ -51,11 +51,6 @@ var inputsByType = map[string]inputs{
 	}},
 	"tsvector":    {"'a:1 b:2'", []string{"(SELECT string_agg('a' || g || ':' || g % 16000 + 1, ' ') FROM generate_series(1, 60000) g)"}},
 	"tsquery":     {"'a'", []string{"repeat('a:* | ', 4900) || 'a'", "repeat('a:* <-> ', 4900) || 'a'", "repeat('!(a & ', 400) || 'b' || repeat(')', 400)"}},
-	"vector":      {"'[1]'", []string{"array_fill(1e-30::real, ARRAY[16000])", "array_fill(0.1::real, ARRAY[16000])"}},
-	"halfvec":     {"'[1]'", []string{"array_fill(1e-7::real, ARRAY[16000])", "array_fill(0.1::real, ARRAY[16000])"}},
-	"point":       {"'(1,2)'", []string{"'(1e308,-1e308)'"}},
-	"cube":        {"'1'", []string{"cube(array_fill(1e308::float8, ARRAY[100]), array_fill(-1e308::float8, ARRAY[100]))"}},
-	"earth":       {"ll_to_earth(1, 2)", nil},
 	"regconfig":   {"'english'", nil},
 	"bit":         {"'1'", nil},
 	"varbit":      {"'1'", []string{"repeat('10', 15000000)"}},
@@ -183,7 +178,7 @@ func listCallCases() (cases []testCase) {
 	texts := slices.Concat(extremeTexts, extremeDocuments, []string{
 		"'{' || repeat('1,', 10000000) || '1}'", "repeat('1 day ', 3000000)", "repeat(' ', 30000000) || '1'", "repeat('a & ', 5000000)",
 	})
-	for _, builtin := range slices.Concat(types.ListBuiltins(), []*types.Type{types.Vector, types.HalfVector, types.Cube}) {
+	for _, builtin := range types.ListBuiltins() {
 		if builtin.Category == types.CategoryPseudo && builtin.Name != "record" {
 			continue
 		}

@@ -40,7 +40,6 @@ var runaways = map[string]string{
 	"commits":        formatLoop("UPDATE posts SET body = '' WHERE id = 1; COMMIT"),
 	"ddl":            formatLoop("COMMENT ON TABLE keyed IS 'a'; COMMIT; COMMENT ON TABLE keyed IS 'b'; COMMIT"),
 	"advisory-locks": formatLoop("PERFORM pg_advisory_xact_lock(pg_backend_pid()); COMMIT"),
-	"notifications":  formatLoop("PERFORM pg_notify('a', repeat('x', 7000)); COMMIT"),
 }
 
 // concurrentRunaways also run on many connections. The first three then fill their database's memory.

@@ -53,9 +53,6 @@ var doublingViews = "CREATE VIEW v0 AS SELECT 1 x;" + formatChain("CREATE VIEW v
 
 // statements are the forms that grow in other ways than through one expression.
 var statements = map[string]string{
-	"notifications":         formatLoop("PERFORM pg_notify('a', random()::text)"),
-	"unread notifications":  formatLoop("LISTEN a; PERFORM pg_notify('a', rpad(g::text, 7999)) FROM generate_series(1, 50) g; COMMIT"),
-	"channels":              formatLoop("FOR i IN 1..1000 LOOP EXECUTE 'LISTEN c' || md5(random()::text); END LOOP; COMMIT"),
 	"doubling views":        doublingViews + formatLoop("CREATE OR REPLACE TEMP VIEW w AS SELECT * FROM v12"),
 	"doubling view columns": "CREATE VIEW v0 AS SELECT 1 x;" + formatChain("CREATE VIEW v%d AS SELECT x + x x FROM v%d;", 60) + "SELECT * FROM v60 WHERE x > 0",
 	"doubling columns":      "EXPLAIN " + nest("SELECT x + x x FROM (", "SELECT a x FROM base", ") s", 60) + " WHERE x > 0 ORDER BY x",

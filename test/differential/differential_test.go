@@ -95,7 +95,7 @@ func (c *comparison) writeReplay() {
 	}
 }
 
-// differsUnderPolicies matches the statements for which docs/reference/roles.md lists a difference.
+// differsUnderPolicies matches the statements for which docs/roles.md lists a difference.
 var differsUnderPolicies = regexp.MustCompile(`DO UPDATE .* WHERE |^ALTER TABLE .* TYPE `)
 
 func TestGeneratedStatements(t *testing.T) {

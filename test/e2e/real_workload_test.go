@@ -10,7 +10,7 @@ import (
 )
 
 func TestRealWorkload(t *testing.T) {
-	const arguments = "real --step local --settle-timeout 0s --databases 40 --active-percent 10 --median-kb 10 --connections 12 --rate 300 --first-query-rate 20 " +
+	const arguments = "real --step local --databases 40 --active-percent 10 --median-kb 10 --connections 12 --rate 300 --first-query-rate 20 " +
 		"--modes writes --viral-rate 50 --neighbors 10 --steady 1 --runaway-rows 10 --idle 1s --warmup 0s --mix 1s --ramp 0s --duration 2s"
 	result := runWorkload(t, harness.StartCluster(t, harness.Options{}), arguments, io.Discard)
 	require.Equal(t, 2, result.GeneratorCount)

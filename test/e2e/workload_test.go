@@ -21,7 +21,7 @@ import (
 )
 
 const (
-	fleetArguments = "fleet --settle-timeout 0s --databases 60 --active-percent 10 --connections 20 --rate 300 --first-query-rate 10 --warmup 0s --duration 5s"
+	fleetArguments = "fleet --databases 60 --active-percent 10 --connections 20 --rate 300 --first-query-rate 10 --warmup 0s --duration 5s"
 	noisyArguments = "noisy --idle 100 --steady 2 --steady-rate 20 --first-query-rate 10 --quiet 1s --ramp 1s --hold 4s " +
 		"--viral-rate 500 --viral-users 20 --viral-connections 8 --runaway-rows 1000"
 )

@@ -15,9 +15,6 @@ var (
 	relativeLinkPattern = regexp.MustCompile(`\]\(([\w./-]*)(?:#([\w-]+))?\)`)
 	headingPattern      = regexp.MustCompile(`(?m)^#+ (.*)$`)
 	punctuationPattern  = regexp.MustCompile(`[^\w -]`)
-
-	expectedFailurePattern = regexp.MustCompile(`(?m)^([a-z]+/[\w-]+)`)
-	caseNamePattern        = regexp.MustCompile("[|,] `([a-z]+/[\\w-]+)`")
 )
 
 func listPages(t *testing.T, directory string) []string {
@@ -40,7 +37,7 @@ func hasAnchor(page, anchor string) bool {
 }
 
 func TestLinksResolve(t *testing.T) {
-	for _, path := range slices.Concat(listPages(t, "."), listPages(t, "docs"), listPages(t, "docs/*"), listPages(t, "journal"), listPages(t, "journal/bugs")) {
+	for _, path := range slices.Concat(listPages(t, "."), listPages(t, "docs"), listPages(t, "journal")) {
 		for _, link := range relativeLinkPattern.FindAllStringSubmatch(readPage(t, path), -1) {
 			target, anchor := path, link[2]
 			if link[1] != "" {
@@ -55,36 +52,11 @@ func TestLinksResolve(t *testing.T) {
 	}
 }
 
-func TestIndexesAreComplete(t *testing.T) {
-	for indexDirectory, pageDirectories := range map[string][]string{
-		"journal":       {"."},
-		"journal/bugs":  {"."},
-		"docs":          {".", "guides", "internals", "operations", "reference"},
-		"docs/runbooks": {"."},
-	} {
-		index := readPage(t, filepath.Join(rootDirectory, indexDirectory, "README.md"))
-		for _, pageDirectory := range pageDirectories {
-			for _, path := range listPages(t, filepath.Join(indexDirectory, pageDirectory)) {
-				if name := filepath.Join(pageDirectory, filepath.Base(path)); name != "README.md" && !strings.Contains(index, "("+name+")") {
-					t.Errorf("%s/README.md does not list %s", indexDirectory, name)
-				}
-			}
+func TestJournalIndexIsComplete(t *testing.T) {
+	index := readPage(t, filepath.Join(rootDirectory, "journal", "README.md"))
+	for _, path := range listPages(t, "journal") {
+		if name := filepath.Base(path); name != "README.md" && !strings.Contains(index, "("+name+")") {
+			t.Errorf("journal/README.md does not list %s", name)
 		}
 	}
-}
-
-func TestKnownIssuesMatchExpectedFailures(t *testing.T) {
-	expectedFailures := readPage(t, filepath.Join(rootDirectory, "test", "bugs", "expected-failures"))
-	knownIssues := readPage(t, filepath.Join(rootDirectory, "docs", "reference", "known-issues.md"))
-	require.ElementsMatch(t, findCaptures(expectedFailurePattern, expectedFailures), findCaptures(caseNamePattern, knownIssues),
-		"list A is test/bugs/expected-failures, and list B is the column Test of docs/reference/known-issues.md")
-}
-
-// findCaptures returns the first capture group of each match of pattern in text.
-func findCaptures(pattern *regexp.Regexp, text string) []string {
-	var captures []string
-	for _, match := range pattern.FindAllStringSubmatch(text, -1) {
-		captures = append(captures, match[1])
-	}
-	return captures
 }

@@ -45,7 +45,6 @@ func TestInjectedBugsAreFound(t *testing.T) {
 		},
 		{
 			{"commit half of a pipeline", "pipeline_second SET value = value + 1", "pipeline_second SET value = value", check.Pipelines},
-			{"skip notifications", "announced SET total = total + 1", "announced SET total = total + 2", check.Notifications},
 			{"omit rows from a dump", "SELECT version FROM archive_", "SELECT 0       FROM archive_", check.Dumps},
 			{"keep a savepoint's writes", "ROLLBACK TO attempt", "RELEASE attempt", check.Savepoints},
 			{"leave a claimed job ready", "is_done = true WHERE id = $1", "is_done = false WHERE id =$1", check.SkipLocked},

@@ -26,7 +26,7 @@ func DeleteObsoleteLogs(ctx context.Context, bucket Bucket, storeIDs []uint64, s
 		lengths, err := listLengths(ctx, bucket, log.String())
 		if err != nil {
 			return nil, err
-		} else if ordered, orphanIndexes := orderSegments(segments); len(orphanIndexes) > 0 || findLostTail(log, lengths, 0, ordered) != nil {
+		} else if ordered, orphanIndexes := orderSegments(segments); len(orphanIndexes) > 0 || findLostTail(log, lengths, ordered) != nil {
 			filter = makeFilter(keys.DatabasesSpan)
 		}
 		spans[log] = filter.intersectSpan(keys.DatabasesSpan)
@@ -62,8 +62,6 @@ func deleteLog(ctx context.Context, bucket Bucket, log logID, segments []segment
 	emptyKey := (&segment{log: log, lastSequence: maxSequence}).makeKey()
 	data, err := encodeSegment(Batch{}, nil, keyFilter{})
 	if err != nil {
-		return err
-	} else if err := updateRegistry(ctx, bucket, log.expiryTime); err != nil {
 		return err
 	} else if err := bucket.WriteObject(ctx, emptyKey, data); err != nil {
 		return err

@@ -8,7 +8,6 @@
 //
 //	manifests/SHARD/LOG.LAST.FIRST.TIME.CHECKPOINTS.FILTER   a segment
 //	manifest-logs/LOG.LENGTH                                 a length marker, which shows the loss of the newest segments
-//	manifest-registry/GENERATION.DIGEST                      the names and lengths of all logs, which show the loss of a whole log
 package manifest
 
 import (
@@ -18,7 +17,7 @@ import (
 )
 
 const (
-	segmentPrefix, markerPrefix, registryPrefix = "manifests/", "manifest-logs/", "manifest-registry/"
+	segmentPrefix, markerPrefix = "manifests/", "manifest-logs/"
 	// ShardCount is the number of prefixes that are listed concurrently, and that expire separately.
 	ShardCount = 64
 	// maxConcurrentRequestCount bounds the requests of one call.

@@ -193,7 +193,7 @@ func TestConcurrentAppendsShareSegments(t *testing.T) {
 			appends.Go(func() { assert.NoError(t, writer.AppendBatch(t.Context(), testStoreID, makeBatch(name))) })
 		}
 		appends.Wait()
-		require.LessOrEqual(t, len(bucket.objects), 4, "two segments, the marker and the registry")
+		require.LessOrEqual(t, len(bucket.objects), 3)
 		values, _ := bucket.readSpan(t, keys.DatabasesSpan)
 		require.Equal(t, names, values)
 	})

@@ -138,8 +138,6 @@ func (w *Writer) appendSegment(ctx context.Context, log *openLog, batch Batch) e
 	if log.attemptCount == 0 {
 		if err := bucket.WriteObject(ctx, log.id.makeMarkerKey(0), nil); err != nil {
 			return err
-		} else if err := registerLog(ctx, bucket, log.id); err != nil {
-			return err
 		}
 	}
 	written, err := w.writeSegment(ctx, log, log.durableCount, log.attemptCount, batch)

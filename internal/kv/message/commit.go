@@ -26,13 +26,11 @@ type Decision struct {
 	IsSchemaChange bool
 	// DroppedSize is a lower bound on the size of Drops, which the commit may use for its writes.
 	DroppedSize int64
-	// WrittenSize is the sum of Mutation.GetWrittenSize and GetNotificationSize. For a one-phase commit, home computes it.
+	// WrittenSize is the sum of Mutation.GetWrittenSize. For a one-phase commit, home computes it.
 	WrittenSize int64
 	SizeLimit   SizeLimit
 	// ForwardedCommits get the outcome of the commit.
 	ForwardedCommits []kv.ForwardedCommit
-	// Notifications are appended to the notification log.
-	Notifications []NotificationRecord
 }
 
 func codeDecision(c *coder, decision *Decision) {
@@ -42,7 +40,6 @@ func codeDecision(c *coder, decision *Decision) {
 	codeInteger(c, 4, &decision.SizeLimit)
 	codeRecords(c, 5, &decision.ForwardedCommits, codeForwardedCommit)
 	codeInteger(c, 6, &decision.WrittenSize)
-	codeRecords(c, 7, &decision.Notifications, codeNotificationRecord)
 }
 
 // GetWrittenSize returns the stored size of the value that m writes, which is zero for a deletion.

@@ -2,7 +2,7 @@ package message
 
 // These flags mean nothing to the receiver.
 const (
-	// FlagUrgent keeps a request from waiting for others to share its write.
+	// FlagUrgent keeps MarkDeferrable from marking a request.
 	FlagUrgent Flags = 1 << 6
 	// flagDeferrable is set by MarkDeferrable.
 	flagDeferrable Flags = 1 << 7
@@ -14,11 +14,6 @@ func (r *Request) MarkDeferrable(encoded []byte) {
 	if r.IsPlainRead() && r.TxnID == 0 && r.Flags&FlagUrgent == 0 {
 		encoded[1] |= byte(flagDeferrable)
 	}
-}
-
-// IsUrgent reports whether an encoded request is a login or has FlagUrgent.
-func IsUrgent(request []byte) bool {
-	return Type(request[0]) == TypeOpen || Flags(request[1])&FlagUrgent != 0
 }
 
 // IsDeferrable reports whether MarkDeferrable has marked an encoded request.

@@ -70,8 +70,6 @@ const (
 	TypeMarkBackupGap    Type = 59
 	TypeAwaitBackup      Type = 60
 
-	TypeReadNotifications Type = 65
-
 	TypeCheckStreams Type = 70
 	TypeReadStream   Type = 71
 )
@@ -129,8 +127,6 @@ var bodyConstructors = [...]func() Body{
 	TypeListDeletions:    newBody[ListDeletions],
 	TypeMarkBackupGap:    newBody[MarkBackupGap],
 	TypeAwaitBackup:      newBody[AwaitBackup],
-
-	TypeReadNotifications: newBody[ReadNotifications],
 
 	TypeReadStream:   newBody[ReadStream],
 	TypeCheckStreams: newBody[CheckStreams],

@@ -166,9 +166,6 @@ type Details struct {
 	DroppedSpans []keys.Span
 	// BackupState is a result of BackupState.Append.
 	BackupState []byte
-	// Notifications and NotificationPosition answer ReadNotifications.
-	Notifications        []NotificationRecord
-	NotificationPosition kv.NotificationPosition
 }
 
 func (r *Response) codeFields(c *coder) {
@@ -213,8 +210,6 @@ func (d *Details) codeFields(c *coder) {
 	codeBool(c, 24, &d.HasExplicitBlocker)
 	codeInteger(c, 25, &d.SequenceVersion)
 	codeInteger(c, 26, &d.RowCheckedAt)
-	codeRecords(c, 27, &d.Notifications, codeNotificationRecord)
-	codeRecord(c, 28, &d.NotificationPosition, codeNotificationPosition)
 }
 
 // codeRecords codes a record of the frequent fields, and then one of the details if there are any.

@@ -7,7 +7,7 @@ import (
 )
 
 // A change stream is the sequence of StreamEvent records that one leadership has applied to one incarnation of a database in one range.
-// The leader keeps its end in memory, and knows nothing of its readers. See docs/internals/read-cache.md.
+// The leader keeps its end in memory, and knows nothing of its readers. See docs/read-cache.md.
 
 // StreamPosition is a byte offset in one change stream. An ID is random and not zero.
 type StreamPosition struct{ StreamID, Offset uint64 }

@@ -78,17 +78,17 @@ func (r *Router) recordVoter(clusterKey []byte, voter kv.ConfirmingVoter) {
 }
 
 // startConfirmation asks the cached confirming voter of a range, if there is one.
-func (r *Router) startConfirmation(cached *voterCache, urgency rpc.Urgency) confirmationCall {
+func (r *Router) startConfirmation(cached *voterCache, isDeferrable bool) confirmationCall {
 	voter := cached.current.Load()
-	if voter == nil || urgency == rpc.UrgencyLow && voter.IsOnlyForUrgentReads {
+	if voter == nil || isDeferrable && voter.IsOnlyForUrgentReads {
 		return noConfirmation
 	}
-	return r.callVoter(cached, voter, urgency)
+	return r.callVoter(cached, voter, isDeferrable)
 }
 
-func (r *Router) callVoter(cached *voterCache, voter *encodedVoter, urgency rpc.Urgency) confirmationCall {
+func (r *Router) callVoter(cached *voterCache, voter *encodedVoter, isDeferrable bool) confirmationCall {
 	if peer := r.findPeer(voter.NodeID); peer != nil {
-		if call, err := peer.StartCall(rpc.MethodConfirm, voter.encoded, nil, urgency); err == nil {
+		if call, err := peer.StartCall(rpc.MethodConfirm, voter.encoded, nil, isDeferrable); err == nil {
 			return confirmationCall{voter, call, r.config.Runtime.Now()}
 		}
 	}

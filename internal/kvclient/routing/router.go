@@ -104,17 +104,6 @@ func (r *Router) send(ctx context.Context, method rpc.Method, clusterKey, reques
 	return nil, err
 }
 
-func getUrgency(method rpc.Method, request []byte) rpc.Urgency {
-	switch {
-	case method != rpc.MethodKV || message.IsUrgent(request):
-		return rpc.UrgencyHigh
-	case message.IsDeferrable(request):
-		return rpc.UrgencyLow
-	default:
-		return rpc.UrgencyNormal
-	}
-}
-
 var prefixPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // call sends a request for the range of cached to one node.
@@ -125,14 +114,14 @@ func (r *Router) call(ctx context.Context, cached *entry, nodeID kv.NodeID, meth
 		return nil, fmt.Errorf("%w: node %d: %w", kv.ErrNotDelivered, nodeID, errUnknownAddress)
 	}
 	confirmation := noConfirmation
-	urgency := getUrgency(method, request)
+	isDeferrable := method == rpc.MethodKV && message.IsDeferrable(request)
 	if method == rpc.MethodKV && message.AcceptsConfirmingVoter(request) {
 		r.predictVoter(cached)
-		confirmation = r.startConfirmation(&cached.voter, urgency)
+		confirmation = r.startConfirmation(&cached.voter, isDeferrable)
 	}
 	prefix := prefixPool.Get().(*[]byte)
 	*prefix = codec.AppendBytes(append((*prefix)[:0], confirmation.voter.encoded...), clusterKey)
-	call, err := peer.StartCall(method, *prefix, request, urgency)
+	call, err := peer.StartCall(method, *prefix, request, isDeferrable)
 	prefixPool.Put(prefix)
 	var encoded []byte
 	if err == nil {

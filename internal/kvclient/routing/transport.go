@@ -16,7 +16,7 @@ type Transport interface {
 // Peer is an rpc.Peer. A request is the concatenation of prefix and body, which it does not retain.
 type Peer interface {
 	GetTarget() rpc.Target
-	StartCall(method rpc.Method, prefix, body []byte, urgency rpc.Urgency) (Call, error)
+	StartCall(method rpc.Method, prefix, body []byte, isDeferrable bool) (Call, error)
 }
 
 // Call is an rpc.Call.
@@ -33,7 +33,7 @@ type Replier interface {
 }
 
 func callPeer(ctx context.Context, peer Peer, method rpc.Method, request []byte) ([]byte, error) {
-	call, err := peer.StartCall(method, nil, request, rpc.UrgencyHigh)
+	call, err := peer.StartCall(method, nil, request, false)
 	if err != nil {
 		return nil, err
 	}
@@ -52,8 +52,11 @@ func (t endpointTransport) Handle(method rpc.Method, handler func([]byte, Replie
 
 type endpointPeer struct{ *rpc.Peer }
 
-func (p endpointPeer) StartCall(method rpc.Method, prefix, body []byte, urgency rpc.Urgency) (Call, error) {
-	return p.StartCallWithUrgency(method, urgency, prefix, body)
+func (p endpointPeer) StartCall(method rpc.Method, prefix, body []byte, isDeferrable bool) (Call, error) {
+	if isDeferrable {
+		return p.StartDeferrableCall(method, prefix, body)
+	}
+	return p.Peer.StartCall(method, prefix, body)
 }
 
 type endpointReplier struct{ rpc.Request }

@@ -215,12 +215,6 @@ func (b *Binder) bindSubscripts(s *scope, container *plan.Expr, subscripts []*pg
 		return b.bindNameSubscript(s, container, subscripts[0].Uidx)
 	}
 	element := container.Type.Element
-	if container.Type.Is(types.Point) {
-		if isSlice {
-			b.failf(sqlstate.FeatureNotSupported, "slices of fixed-length arrays not implemented")
-		}
-		element = types.Float8
-	}
 	if element == nil {
 		b.setErrorPosition(container)
 		b.failf(sqlstate.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting",

@@ -190,7 +190,7 @@ func (m *mutationBinder) bindPartAssignment(s *scope, target *pg.ResTarget, cont
 	part := m.bindSubscripts(s, container, subscripts)
 	var call *builtins.Call
 	switch {
-	case container.Type.Element != nil:
+	case part.Kind == plan.ExprSubscript || part.Kind == plan.ExprSlice:
 		call = builtins.NewArrayAssignmentCall(container.Type, part.Kind == plan.ExprSlice)
 	case !container.Type.Is(types.JSONB):
 		m.failUnsupported("assignment to a subscript of type %s", container.Type)

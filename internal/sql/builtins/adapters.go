@@ -35,7 +35,6 @@ func getConversion[T any]() conversion[T] {
 		conversion[netip.Prefix]{datum.GetNetwork, types.NewNetwork},
 		conversion[textsearch.Vector]{datum.GetTSVector, types.NewTSVector},
 		conversion[*textsearch.Query]{datum.GetTSQuery, types.NewTSQuery},
-		conversion[types.Corners]{datum.GetCube, types.NewCube},
 		conversion[*types.Array]{unwrap: datum.GetArray},
 	} {
 		if match, isMatch := candidate.(conversion[T]); isMatch {

@@ -35,7 +35,7 @@ func bindCall(site CallSite, match candidate) (*Call, error) {
 		}
 	}
 	hasVariableSize := func(t *sqlType) bool { return t.Length < 0 }
-	if function.Comparison == NotComparison && !function.isSelfMetered && slices.ContainsFunc(call.ArgumentTypes, hasVariableSize) {
+	if function.Comparison == NotComparison && slices.ContainsFunc(call.ArgumentTypes, hasVariableSize) {
 		call.meterArguments(call.Result, extraStepCounts[function.Name])
 	}
 	call.deriveEval()

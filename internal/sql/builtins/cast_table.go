@@ -28,8 +28,6 @@ var castTable = func() casts {
 	table.addDateTimeCasts()
 	table.addJSONCasts()
 	table.addBitStringCasts()
-	table.addVectorCasts()
-	table.addCubeCasts()
 	table.add(types.CIDR, types.Inet, Implicit, relabel)
 	table.add(types.Inet, types.CIDR, Assignment, adaptPureUnary(netip.Prefix.Masked))
 	return table

@@ -94,10 +94,6 @@ type Session interface {
 	// ReleaseAdvisoryLock releases a session-level lock once, and reports whether the session held it.
 	ReleaseAdvisoryLock(lock AdvisoryLock) (bool, error)
 	ReleaseAllAdvisoryLocks() error
-	// Notify sends a valid notification with the commit.
-	Notify(channel, payload string) error
-	// ListChannels returns the channels of the committed LISTEN statements.
-	ListChannels() ([]string, error)
 }
 
 // AdvisoryLock names an advisory lock and the mode in which it is requested.

@@ -101,8 +101,6 @@ type Function struct {
 	// the sort key, and it receives its rows sorted.
 	IsOrderedSet bool
 	DirectCount  int
-	// isSelfMetered is set if the implementation steps the meter for all of its work, which is not that of a pass over its arguments.
-	isSelfMetered bool
 
 	// Implementation receives one argument per parameter: defaults filled in, named arguments in position, and
 	// variadic arguments packed into an array, unless the parameter is types.Any.

@@ -110,9 +110,5 @@ func ResolveCommonType(construct string, inputs []*types.Type) (*types.Type, err
 			common = common.GetBaseType()
 		}
 	}
-	// PostgreSQL's earth is a domain, which is the common type only if all inputs have it.
-	if common.Is(types.Earth) && slices.ContainsFunc(inputs, func(input *types.Type) bool { return !input.Is(common) }) {
-		return types.Cube, nil
-	}
 	return common, nil
 }

@@ -1,7 +1,6 @@
 package builtins
 
 import (
-	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,16 +32,13 @@ func init() {
 		registerAggregates, registerSession, registerRandom, registerDateTimeArithmetic,
 		registerDateTimeFields, registerDateTimeConstructors, registerJSON, registerArrays, registerSeries, registerFormat,
 		registerRegularExpressions, registerBytes, registerEnums, registerStatistics, registerOrderedSetAggregates,
-		registerTemplates, registerNetworks, registerTextSearch, registerTextUtilities, registerRanges, registerBitStrings, registerPoints)
+		registerTemplates, registerNetworks, registerTextSearch, registerTextUtilities, registerRanges, registerBitStrings)
 	addExtension("uuid-ossp", registerUUIDExtension)
 	addExtension("pgcrypto", registerCryptoExtension)
 	addExtension("pg_trgm", registerTrigramExtension)
 	addExtension("citext", registerCITextExtension)
 	addExtension("fuzzystrmatch", registerFuzzyMatchExtension)
-	addExtension("cube", registerCubeExtension)
-	addExtension("earthdistance", registerEarthDistanceExtension)
 	addExtension("unaccent", registerUnaccentExtension)
-	addExtension("vector", registerVectorExtension)
 }
 
 func addExtension(name string, register func(*registry)) {
@@ -136,7 +132,10 @@ func mustLookupType(name string) *sqlType {
 	if element, isArray := strings.CutSuffix(name, "[]"); isArray {
 		name = "_" + element
 	}
-	if t := cmp.Or(types.LookupName(name), types.LookupExtensionType(name)); t != nil {
+	if name == types.CIText.Name {
+		return types.CIText
+	}
+	if t := types.LookupName(name); t != nil {
 		return t
 	}
 	panic(fmt.Sprintf("a built-in signature names the unknown type %q", name))

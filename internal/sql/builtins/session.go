@@ -68,7 +68,6 @@ func registerSession(r *registry) {
 	r.add("pg_sleep_until(timestamptz) void volatile", adaptUnary(sleepUntil))
 	registerSequences(r)
 	registerAdvisoryLocks(r)
-	registerNotifications(r)
 }
 
 func sleep(ctx *Context, seconds float64) (datum, error) {

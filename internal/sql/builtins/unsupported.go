@@ -10,7 +10,7 @@ import (
 var unsupportedFunctions = regexp.MustCompile("^(" + strings.Join(strings.Fields(`
 	ts_(debug|lexize|parse|rewrite|stat|token_type) querytree
 	(int4|int8|num|ts|tstz|date)multirange multirange range_(intersect_)?agg
-	cube_(coord\w*|inter|size|subset|union) distance_(chebyshev|taxicab) box circle line lseg path polygon xml\w+ xpath\w* \w+_to_xml\w*
+	point box circle line lseg path polygon xml\w+ xpath\w* \w+_to_xml\w*
 	lo_(close|create?|export|from_bytea|get|import|lseek\d*|open|put|tell\d*|truncate\d*|unlink) loread lowrite
 	_pg_(char_\w+_length|datetime_precision|index_position|interval_type|numeric_\w+|truetyp\w+)
 	pg_(available|backup|control|copy|create|event_trigger|extension|indexam|last|log|logical|ls|prepared|read|replication|show)_\w+
@@ -22,7 +22,7 @@ var unsupportedFunctions = regexp.MustCompile("^(" + strings.Join(strings.Fields
 	pg_\w*collation_actual_version pg_drop_replication_slot pg_is_wal_replay_paused pg_safe_snapshot_blocking_pids
 	has_(foreign_data_wrapper|language|server|tablespace)_privilege makeaclitem brin_\w*summarize_\w+ gin_clean_pending_list
 	current_query mxid_age (icu_)?unicode_version unicode_assigned cash_words
-	txid_(current_\w+|s\w+|visible\w+) pg_current_(xact_id\w*|snapshot|wal_\w+) pg_postmaster_start_time
+	pg_listening_channels txid_(current_\w+|s\w+|visible\w+) pg_current_(xact_id\w*|snapshot|wal_\w+) pg_postmaster_start_time
 	pg_size_bytes pg_input_error_info
 	inet_server_(addr|port) inet_merge
 	to_ascii convert setseed d?metaphone\w* levenshtein_less_equal daitch_mokotoff

@@ -31,22 +31,7 @@ var Collations = []NamedOID{{100, DefaultCollation}, {811, "pg_c_utf8"}, {950, "
 func FindCollation(name string) OID { return FindOID(Collations, name) }
 
 // AccessMethods are the accepted index methods.
-var AccessMethods = []NamedOID{{403, MethodBTree}, {405, "hash"}, {783, "gist"}, {2742, "gin"}, {3580, "brin"}, {4000, "spgist"},
-	{14920, MethodHNSW}, {14921, MethodIVFFlat}}
-
-// The index methods of the extension vector.
-const (
-	MethodHNSW    = "hnsw"
-	MethodIVFFlat = "ivfflat"
-)
-
-// IsVectorMethod reports whether the extension vector provides the named index method.
-func IsVectorMethod(name string) bool { return name == MethodHNSW || name == MethodIVFFlat }
-
-// HasAccessMethod reports whether the named index method is built in or installed.
-func (c *Catalog) HasAccessMethod(name string) bool {
-	return FindAccessMethod(name) != 0 && (!IsVectorMethod(name) || c.GetObject(types.Vector.ExtensionOID) != nil)
-}
+var AccessMethods = []NamedOID{{403, MethodBTree}, {405, "hash"}, {783, "gist"}, {2742, "gin"}, {3580, "brin"}, {4000, "spgist"}}
 
 // FindAccessMethod returns the OID of the named index method, or 0.
 func FindAccessMethod(name string) OID { return FindOID(AccessMethods, name) }
@@ -71,7 +56,7 @@ func (c *OperatorClass) Accepts(keyType *types.Type) bool {
 func getIndexedType(keyType *types.Type) *types.Type {
 	return cmp.Or(map[types.Family]*types.Type{
 		types.FamilyText: types.Text, types.FamilyOID: types.Oid, types.FamilyEnum: types.AnyEnum, types.FamilyArray: types.AnyArray,
-		types.FamilyNetwork: types.Inet, types.FamilyRange: types.RangeTypes[0], types.FamilyCube: types.Cube,
+		types.FamilyNetwork: types.Inet, types.FamilyRange: types.RangeTypes[0],
 	}[keyType.Family], keyType)
 }
 
@@ -197,33 +182,10 @@ var listedOperatorClasses = []*OperatorClass{
 	{10076, MethodBTree, "range_ops", types.RangeTypes[0], true, ""},
 	{10077, "hash", "range_ops", types.RangeTypes[0], true, ""},
 	{10078, "gist", "range_ops", types.RangeTypes[0], true, ""},
-	{10061, "gist", "point_ops", types.Point, true, ""},
-	{10084, "spgist", "quad_point_ops", types.Point, true, ""},
-	{10085, "spgist", "kd_point_ops", types.Point, false, ""},
-	{14905, "gist", "gist_cube_ops", types.Cube, true, "cube"},
 	{14902, MethodBTree, "citext_ops", types.CIText, true, "citext"},
 	{14903, "hash", "citext_ops", types.CIText, true, "citext"},
 	{14904, MethodBTree, "citext_pattern_ops", types.CIText, false, "citext"},
 	{10074, "spgist", "text_ops", types.Text, true, ""},
 	{14900, "gin", "gin_trgm_ops", types.Text, false, "pg_trgm"},
 	{14901, "gist", "gist_trgm_ops", types.Text, false, "pg_trgm"},
-	{14930, MethodBTree, "vector_ops", types.Vector, true, "vector"},
-	{14931, MethodHNSW, "vector_l2_ops", types.Vector, false, "vector"},
-	{14932, MethodHNSW, "vector_ip_ops", types.Vector, false, "vector"},
-	{14933, MethodHNSW, "vector_cosine_ops", types.Vector, false, "vector"},
-	{14934, MethodHNSW, "vector_l1_ops", types.Vector, false, "vector"},
-	{14935, MethodIVFFlat, "vector_l2_ops", types.Vector, true, "vector"},
-	{14936, MethodIVFFlat, "vector_ip_ops", types.Vector, false, "vector"},
-	{14937, MethodIVFFlat, "vector_cosine_ops", types.Vector, false, "vector"},
-	{14938, MethodBTree, "halfvec_ops", types.HalfVector, true, "vector"},
-	{14939, MethodHNSW, "halfvec_l2_ops", types.HalfVector, false, "vector"},
-	{14940, MethodHNSW, "halfvec_ip_ops", types.HalfVector, false, "vector"},
-	{14941, MethodHNSW, "halfvec_cosine_ops", types.HalfVector, false, "vector"},
-	{14942, MethodHNSW, "halfvec_l1_ops", types.HalfVector, false, "vector"},
-	{14943, MethodIVFFlat, "halfvec_l2_ops", types.HalfVector, false, "vector"},
-	{14944, MethodIVFFlat, "halfvec_ip_ops", types.HalfVector, false, "vector"},
-	{14945, MethodIVFFlat, "halfvec_cosine_ops", types.HalfVector, false, "vector"},
-	{14946, MethodHNSW, "bit_hamming_ops", types.Bit, false, "vector"},
-	{14947, MethodHNSW, "bit_jaccard_ops", types.Bit, false, "vector"},
-	{14948, MethodIVFFlat, "bit_hamming_ops", types.Bit, false, "vector"},
 }

@@ -184,12 +184,7 @@ func (c *Catalog) GetSequence(oid OID) *Sequence { return getObject[*Sequence](c
 func (c *Catalog) GetEnum(oid OID) *Enum { return getObject[*Enum](c, oid) }
 
 // GetFunction returns the user-defined function with the given OID, or nil.
-func (c *Catalog) GetFunction(oid OID) *Function {
-	if oid == ModDateTimeOID {
-		return getObject[*Extension](c, oid).GetTriggerFunction()
-	}
-	return getObject[*Function](c, oid)
-}
+func (c *Catalog) GetFunction(oid OID) *Function { return getObject[*Function](c, oid) }
 
 // GetSchemaName returns the name of the schema that holds object.
 func (c *Catalog) GetSchemaName(object Object) string {

@@ -151,10 +151,6 @@ func appendEdges(edges []DependencyEdge, object Object, isIdentitySequence bool)
 		} else if owner.OID != 0 {
 			list.add(DependencyAutomatic, owner)
 		}
-	case *Extension:
-		if prerequisite := object.GetPrerequisite(); prerequisite != nil {
-			list.add(DependencyNormal, Dependency{OID: prerequisite.OID})
-		}
 	case *Function:
 		list.addType(object.ReturnType)
 		for _, parameter := range object.Parameters {

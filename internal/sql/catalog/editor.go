@@ -65,8 +65,8 @@ func (e *Editor) IsUnchanged(object Object) bool {
 // Put adds object, or replaces the object with the same OID. The catalog holds a decoded copy with its derived
 // fields set, so the caller may continue to modify object.
 func (e *Editor) Put(object Object) error {
-	if e.counters.nextOID >= types.FirstExtensionOID || e.counters.nextIndexID >= keys.FirstTemporaryIndexID {
-		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database has used all %d object identifiers", types.FirstExtensionOID).MarkRestriction()
+	if e.counters.nextOID >= types.CITextOID || e.counters.nextIndexID >= keys.FirstTemporaryIndexID {
+		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "the database has used all %d object identifiers", types.CITextOID).MarkRestriction()
 	}
 	oid := object.GetHeader().OID
 	record := encodeObject(object)

@@ -47,14 +47,12 @@ func (n Names) FormatType(t *types.Type) string {
 	if definer == nil {
 		return t.FormatName()
 	}
-	if t.Element != nil && t.Domain == nil {
-		return n.FormatType(t.Element) + "[]"
-	}
 	header := definer.GetHeader()
-	if _, isExtension := definer.(*Extension); isExtension {
-		return n.Qualify(header.SchemaOID, t.Name, n.IsTypeVisible(t)) + t.FormatModifier()
+	name := n.Qualify(header.SchemaOID, header.Name, n.IsTypeVisible(GetDefinedType(definer)))
+	if t.Element != nil && t.Domain == nil {
+		return name + "[]"
 	}
-	return n.Qualify(header.SchemaOID, header.Name, n.IsTypeVisible(GetDefinedType(definer)))
+	return name
 }
 
 // FormatBaseType returns the name of a type as if it had no modifier, as regtype prints it.
@@ -62,12 +60,12 @@ func (n Names) FormatBaseType(t *types.Type) string {
 	if GetDefiningOID(t) == 0 {
 		return t.String()
 	}
-	return n.FormatType(t.WithTypmod(types.NoTypmod))
+	return n.FormatType(t)
 }
 
 // IsFunctionVisible reports whether the function's unqualified name and input types denote it.
 func (n Names) IsFunctionVisible(function *Function) bool {
-	if function.OID < FirstUserOID || function.OID == ModDateTimeOID {
+	if function.OID < FirstUserOID {
 		return function.SchemaOID == SystemSchemaOID || slices.Contains(n.SearchPath.Schemas, n.Catalog.GetSchemaName(function))
 	}
 	found := n.Catalog.FindOverload(n.SearchPath, "", function.Name, function.GetInputTypes())

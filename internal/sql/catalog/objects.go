@@ -200,7 +200,7 @@ func (f *Function) GetInputTypes() []*types.Type {
 type Extension struct {
 	Header
 	Version string
-	Types   []*types.Type // The types that it defines. The extension has the OID of the first.
+	Type    *types.Type // The type that it defines, if any. The extension then has the same OID.
 }
 
 // DatabaseOID is the OID of the Database record, which exists only once ALTER DATABASE or COMMENT has needed it.
@@ -229,16 +229,12 @@ func (t *Table) GetRuleOID() OID { return t.OID + viewRuleOffset }
 var AvailableExtensions = []*Extension{
 	{Header{Name: "btree_gin", Comment: "support for indexing common datatypes in GIN"}, "1.3", nil},
 	{Header{Name: "btree_gist", Comment: "support for indexing common datatypes in GiST"}, "1.7", nil},
-	{Header{OID: types.CIText.OID, Name: "citext", Comment: "data type for case-insensitive character strings"}, "1.6", nil},
-	{Header{OID: types.Cube.OID, Name: "cube", Comment: "data type for multidimensional cubes"}, "1.5", nil},
-	{Header{OID: types.Earth.OID, Name: "earthdistance", Comment: "calculate great-circle distances on the surface of the Earth"}, "1.2", nil},
+	{Header{OID: types.CITextOID, Name: "citext", Comment: "data type for case-insensitive character strings"}, "1.6", nil},
 	{Header{Name: "fuzzystrmatch", Comment: "determine similarities and distance between strings"}, "1.2", nil},
-	{Header{OID: ModDateTimeOID, Name: "moddatetime", Comment: "functions for tracking last modification time"}, "1.0", nil},
 	{Header{Name: "pg_trgm", Comment: "text similarity measurement and index searching based on trigrams"}, "1.6", nil},
 	{Header{Name: "pgcrypto", Comment: "cryptographic functions"}, "1.3", nil},
 	{Header{Name: "unaccent", Comment: "text search dictionary that removes accents"}, "1.1", nil},
 	{Header{Name: "uuid-ossp", Comment: "generate universally unique identifiers (UUIDs)"}, "1.1", nil},
-	{Header{OID: types.Vector.OID, Name: "vector", Comment: "vector data type and ivfflat and hnsw access methods"}, "0.8.1", nil},
 }
 
 // FindAvailableExtension returns the named element of AvailableExtensions, or nil.

@@ -172,7 +172,9 @@ func (c *Catalog) deriveFields(object Object) error {
 	arrayOID := header.OID + arrayTypeOffset
 	switch object := object.(type) {
 	case *Extension:
-		object.Types = types.NewExtensionTypes(header.OID, schema.Name)
+		if header.OID == types.CITextOID {
+			object.Type = types.NewCITextType(schema.Name)
+		}
 	case *Enum:
 		object.Type = types.NewEnumType(header.OID, arrayOID, schema.Name, header.Name, object.Labels)
 	case *Table:
@@ -197,11 +199,7 @@ func (t *Table) deriveDomainType(schema *Schema) error {
 }
 
 func (t *Table) deriveKeyTypes() error {
-	indexes := t.Indexes
-	if t.Primary != nil {
-		indexes = append([]*Index{t.Primary}, indexes...)
-	}
-	for _, index := range indexes {
+	for index := range t.IterateIndexes() {
 		for i := range index.Keys {
 			if key := &index.Keys[i]; key.ColumnID != 0 {
 				column := t.GetColumn(key.ColumnID)

@@ -49,7 +49,7 @@ func (e *Editor) repairCounters() {
 	}
 	e.hasRepairedCounters = true
 	for stored := range e.current.iterateEntries(FirstUserOID) {
-		if stored.oid >= types.FirstExtensionOID || IsTemporary(stored.oid) {
+		if stored.oid >= types.CITextOID || IsTemporary(stored.oid) {
 			break
 		}
 		oidCount := OID(1)

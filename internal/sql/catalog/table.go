@@ -167,9 +167,6 @@ type Index struct {
 	Operators                      []string       // The operator of each key of an exclusion constraint.
 	ConstraintOID                  OID
 	ConstraintComment              string
-	// IsBuilding implies IsInvalid, and marks an index that writers maintain but SQL cannot see. Its OID is that of the index
-	// which it rebuilds, or zero.
-	IsBuilding bool
 }
 
 // EnforcesConstraint reports whether the index rejects rows, as a unique, deferrable or exclusion index does.
@@ -350,13 +347,11 @@ func (t *Table) HasPrimaryKey() bool { return t.Primary != nil && len(t.Primary.
 // IsLockedByWriters reports whether index is among those of which every write of a row locks one. An INSERT without a primary
 // key locks only its unique keys.
 func (t *Table) IsLockedByWriters(index *Index) bool {
-	return index == t.Primary || index.Unique && !index.IsBuilding && !t.HasPrimaryKey()
+	return index == t.Primary || index.Unique && !t.HasPrimaryKey()
 }
 
 // HasIndexes reports whether IterateIndexes yields any.
-func (t *Table) HasIndexes() bool {
-	return t.HasPrimaryKey() || slices.ContainsFunc(t.Indexes, func(index *Index) bool { return !index.IsBuilding })
-}
+func (t *Table) HasIndexes() bool { return t.HasPrimaryKey() || len(t.Indexes) > 0 }
 
 // FindColumn returns the position in Columns of the named column, or -1.
 func (t *Table) FindColumn(name string) int {
@@ -401,11 +396,7 @@ func (t *Table) IterateIndexes() iter.Seq[*Index] {
 		if t.HasPrimaryKey() && !yield(t.Primary) {
 			return
 		}
-		for _, index := range t.Indexes {
-			if !index.IsBuilding && !yield(index) {
-				return
-			}
-		}
+		slices.Values(t.Indexes)(yield)
 	}
 }
 

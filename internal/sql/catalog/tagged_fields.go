@@ -13,8 +13,7 @@ const (
 	aclsTag = iota + 1
 	ownerTag
 	rowSecurityTag
-	indexBuildsTag
-	lastKnownTag = indexBuildsTag
+	lastKnownTag = rowSecurityTag
 )
 
 type taggedField struct {
@@ -39,8 +38,6 @@ func findFieldCoder(object Object, tag uint32) (code func(*coder), isSet bool) {
 	case tag == rowSecurityTag && isTable:
 		return table.codeRowSecurity, table.ForcesRowSecurity ||
 			slices.ContainsFunc(table.Policies, func(policy *Policy) bool { return len(policy.RoleOIDs) > 0 && !policy.isOwnerOnly() })
-	case tag == indexBuildsTag && isTable:
-		return table.codeIndexBuilds, table.HasIndexBuilds()
 	}
 	return nil, false
 }

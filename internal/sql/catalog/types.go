@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,10 +14,10 @@ import (
 
 // unsupportedTypeNames are PostgreSQL's built-in types that package types does not implement.
 var unsupportedTypeNames = strings.Fields(`money macaddr macaddr8 xml
-	line lseg box path polygon circle cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange cstring event_trigger
+	point line lseg box path polygon circle cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange cstring event_trigger
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange`)
 
-// GetDefiningOID returns the OID of the Enum, Table or Extension that defines t or its element type, or 0 for a built-in type.
+// GetDefiningOID returns the OID of the Enum or Table that defines t or its element type, or 0 for a built-in type.
 func GetDefiningOID(t *types.Type) OID {
 	if t.Element != nil && t.Domain == nil {
 		t = t.Element
@@ -28,8 +27,6 @@ func GetDefiningOID(t *types.Type) OID {
 		return t.Domain.OID - rowTypeOffset
 	case t.OID < FirstUserOID:
 		return 0
-	case t.ExtensionOID != 0:
-		return t.ExtensionOID
 	case t.Family == types.FamilyRecord:
 		return t.OID - rowTypeOffset
 	default:
@@ -37,29 +34,17 @@ func GetDefiningOID(t *types.Type) OID {
 	}
 }
 
-// GetDefinedType returns the type of an Enum, the first type of an Extension or the row type of a Table, and nil for any other object.
+// GetDefinedType returns the type of an Enum or an Extension or the row type of a Table, and nil for any other object.
 func GetDefinedType(object Object) *types.Type {
 	switch object := object.(type) {
 	case *Enum:
 		return object.Type
 	case *Extension:
-		if len(object.Types) > 0 {
-			return object.Types[0]
-		}
+		return object.Type
 	case *Table:
 		return object.RowType
-	}
-	return nil
-}
-
-// IterateDefinedTypes yields the types that object, which may be nil, defines, without their array types.
-func IterateDefinedTypes(object Object) iter.Seq[*types.Type] {
-	return func(yield func(*types.Type) bool) {
-		if extension, isExtension := object.(*Extension); isExtension {
-			slices.Values(extension.Types)(yield)
-		} else if defined := GetDefinedType(object); defined != nil {
-			yield(defined)
-		}
+	default:
+		return nil
 	}
 }
 
@@ -68,14 +53,14 @@ func (c *Catalog) GetType(oid OID) *types.Type {
 	if oid < FirstUserOID {
 		return types.LookupOID(oid)
 	}
-	for offset := range OID(TypeOIDCount) {
-		for defined := range IterateDefinedTypes(c.GetObject(oid - offset)) {
-			switch {
-			case defined.GetCatalogOID() == oid:
-				return defined
-			case defined.GetArrayType() != nil && defined.GetArrayType().GetCatalogOID() == oid:
-				return defined.GetArrayType()
-			}
+	for _, offset := range [...]OID{0, arrayTypeOffset, rowTypeOffset} {
+		defined := GetDefinedType(c.GetObject(oid - offset))
+		switch {
+		case defined == nil:
+		case defined.GetCatalogOID() == oid:
+			return defined
+		case defined.GetArrayType() != nil && defined.GetArrayType().GetCatalogOID() == oid:
+			return defined.GetArrayType()
 		}
 	}
 	return nil
@@ -100,10 +85,8 @@ func (c *Catalog) FindTypeInSchema(schemaOID OID, name string) *types.Type {
 	if table := findObject[*Table](c, relationNamespace, schemaOID, name); table != nil && table.Name == name {
 		return table.RowType
 	}
-	if template := types.LookupExtensionType(name); template != nil {
-		if extension := c.GetObject(template.ExtensionOID); extension != nil && extension.GetHeader().SchemaOID == schemaOID {
-			return c.GetType(template.OID)
-		}
+	if extension := c.GetObject(types.CITextOID); extension != nil && name == types.CIText.Name && extension.GetHeader().SchemaOID == schemaOID {
+		return GetDefinedType(extension)
 	}
 	if elementName, isArray := strings.CutPrefix(name, "_"); isArray {
 		if element := c.FindTypeInSchema(schemaOID, elementName); element != nil {
@@ -151,8 +134,7 @@ func (c *Catalog) ResolveType(path SearchPath, typeName *pg_query.TypeName) (*ty
 }
 
 func (c *Catalog) newUndefinedTypeError(schemaName, name string, isArray bool) error {
-	if (schemaName == "" || schemaName == SystemSchemaName) && slices.Contains(unsupportedTypeNames, name) ||
-		name == "sparsevec" && c.GetObject(types.Vector.ExtensionOID) != nil {
+	if (schemaName == "" || schemaName == SystemSchemaName) && slices.Contains(unsupportedTypeNames, name) {
 		return sqlstate.Unsupportedf("type %s", name)
 	}
 	if schemaName != "" {

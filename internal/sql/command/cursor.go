@@ -114,17 +114,9 @@ func (e *Executor) materializeBeforeFetch(cursor *portal.Portal) error {
 	if cursor.Compiled.Volatility != builtins.Immutable {
 		e.recordSettingRead("timezone") // Casts and date functions read it without its name.
 	}
-	e.addRoleRead(reads, cursor.Compiled)
 	err := e.materializeCursor(cursor)
 	cursor.WatchSession(reads.Watch())
 	return err
-}
-
-// addRoleRead adds the current user to reads if the rows of statement can depend on it after the plan has been chosen.
-func (e *Executor) addRoleRead(reads exec.SessionReads, statement *exec.Statement) {
-	if statement.CallsUserFunctions || statement.ModifiesData && statement.Volatility != builtins.Immutable || statement.ReadsSystemRelation() {
-		reads[&e.environment.Access] = func() any { return e.environment.Access.RoleOID }
-	}
 }
 
 // recordSettingRead adds a setting to Environment.SessionReads. Beyond the limits, any change of the settings counts.
@@ -253,11 +245,8 @@ func (e *Executor) closeCursor(name string) (string, error) {
 
 // The cursors that PL/pgSQL opens are portals of the session, so a function can return one to the client.
 
-func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error) {
-	return h.addRoutineCursor(name, statement.Columns, portal.Execution{}, func(cursor *portal.Portal) error {
-		reads := exec.SessionReads{}
-		(*Executor)(h).addRoleRead(reads, statement)
-		cursor.WatchSession(reads.Watch())
+func (h *host) OpenCursor(name string, columns []plan.Column, fill func(addRow func([]types.Datum) error) error) (string, error) {
+	return h.addRoutineCursor(name, columns, portal.Execution{}, func(cursor *portal.Portal) error {
 		return cursor.Materialize(h.environment.Meter.GetMemoryAccount(), fill)
 	})
 }
@@ -317,7 +306,7 @@ func (e *Executor) detachRoutineCursors(loopCursorNames []string) (err error) {
 	return nil
 }
 
-// prepareCursorChange precedes a change of the named cursor, which only a retry of the scope that opened it can undo.
+// prepareCursorChange precedes a change of the named cursor, which only a retry of the unit that opened it can undo.
 func (e *Executor) prepareCursorChange(name string) error {
 	cursor := e.Portals.GetPortal(name)
 	if err := e.Runner.RecordEffect(transaction.EffectSession); err != nil || e.Runner.IsRetryScopeCursor(cursor) {

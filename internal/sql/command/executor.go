@@ -14,7 +14,6 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
-	"github.com/baltra/baltradb/internal/sql/ddl"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/hotrow"
 	"github.com/baltra/baltradb/internal/sql/output"
@@ -109,7 +108,6 @@ func NewExecutor(config Config) *Executor {
 	environment.Session, environment.Host, environment.SendNotice = (*host)(e), environment, e.addNotice
 	environment.Names, environment.SystemTables = pgcatalog.NewObjectNames(environment), pgcatalog.SystemTables{}
 	environment.BufferMeter = environment.Meter
-	environment.CheckWritable = func(command string) error { return e.Runner.CheckWritable(command) }
 	environment.Routines, environment.Triggers = e.routines, e.routines
 	environment.CopyStream, _ = config.Output.Client.(exec.CopyStream)
 	e.Runner = transaction.NewRunner(transaction.Config{
@@ -232,8 +230,6 @@ func (e *Executor) startPortal(p *portal.Portal) error {
 	if p.Statement.Command == "" {
 		if err := e.environment.RequireLogin(); err != nil {
 			return err
-		} else if change := ddl.NewConcurrentChange(p.Statement.Node); change != nil {
-			return e.startConcurrentChange(p, change)
 		}
 		return e.startUtility(p)
 	} else if p.OriginalText != "" {

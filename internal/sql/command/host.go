@@ -145,8 +145,4 @@ func (h *host) ReleaseAdvisoryLock(lock builtins.AdvisoryLock) (bool, error) {
 	return isReleased, err
 }
 
-func (h *host) Notify(channel, payload string) error { return h.Runner.Notify(channel, payload) }
-
-func (h *host) ListChannels() ([]string, error) { return h.Runner.ListChannels() }
-
 func (h *host) ReleaseAllAdvisoryLocks() error { return h.Runner.AdvisoryLocks.ReleaseAll() }

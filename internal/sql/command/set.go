@@ -16,8 +16,6 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-const transactionDeferrable = "transaction_deferrable"
-
 // getSetting returns a run-time parameter as SHOW prints it, or false if none has the name.
 func (e *Executor) getSetting(name string) (string, bool) {
 	switch settings.NormalizeName(name) {
@@ -36,13 +34,6 @@ func (e *Executor) assignSetting(name, text string, isLocal bool) error {
 		return e.assignReadOnly(text)
 	case settings.SessionAuthorization:
 		return e.assignSessionUser(text, isLocal)
-	case transactionDeferrable:
-		if _, err := settings.ParseBoolean(transactionDeferrable, text); err != nil {
-			return err
-		} else if err := e.Runner.CheckDeferrableAssignable(); err != nil {
-			return err
-		}
-		isLocal = true
 	case settings.Role:
 		if err := e.checkRoleAssignment(text); err != nil {
 			return err
@@ -133,11 +124,8 @@ func (e *Executor) executeSet(node *pg.VariableSetStmt) (string, error) {
 }
 
 func (e *Executor) resetSetting(node *pg.VariableSetStmt) error {
-	switch name := settings.NormalizeName(node.Name); name {
-	case settings.SessionAuthorization:
+	if node.Name == settings.SessionAuthorization {
 		return e.assignSessionUser(e.getSessionUserName(), node.IsLocal)
-	case settings.TransactionReadOnly, transactionDeferrable, "transaction_isolation":
-		return sqlstate.Errorf(sqlstate.FeatureNotSupported, `parameter "%s" cannot be reset`, name)
 	}
 	text, _ := e.resetSettings.Get(node.Name)
 	return e.assignSetting(node.Name, text, node.IsLocal)

@@ -80,12 +80,10 @@ func (e *Executor) executeUtility(node *pg.Node, arguments exec.Arguments) (stri
 		return "LOCK TABLE", e.lockTables(concrete.LockStmt)
 	case *pg.Node_VacuumStmt:
 		return e.executeVacuum(concrete.VacuumStmt)
-	case *pg.Node_ListenStmt:
-		return "LISTEN", e.Runner.Listen(concrete.ListenStmt.Conditionname)
-	case *pg.Node_UnlistenStmt:
-		return "UNLISTEN", e.Runner.Unlisten(concrete.UnlistenStmt.Conditionname)
+	case *pg.Node_UnlistenStmt: // No session listens.
+		return "UNLISTEN", nil
 	case *pg.Node_NotifyStmt:
-		return "NOTIFY", builtins.SendNotification(e.environment.Session, concrete.NotifyStmt.Conditionname, concrete.NotifyStmt.Payload)
+		return "NOTIFY", builtins.CheckNotification(concrete.NotifyStmt.Conditionname, concrete.NotifyStmt.Payload)
 	}
 	if ddl.IsStatement(node) {
 		return e.executeDDL(node, arguments)
@@ -241,7 +239,7 @@ func (e *Executor) executeDiscard(target pg.DiscardMode) (tag string, err error)
 	if isAll {
 		e.Portals.DiscardPortals(0)
 		e.Portals.DiscardPrepared(0)
-		err = cmp.Or(e.resetAllSettings(), e.Runner.AdvisoryLocks.ReleaseAll(), e.Runner.Unlisten(""))
+		err = cmp.Or(e.resetAllSettings(), e.Runner.AdvisoryLocks.ReleaseAll())
 	}
 	if isAll || target == pg.DiscardMode_DISCARD_SEQUENCES {
 		e.Runner.ChangeSequences().Reset()

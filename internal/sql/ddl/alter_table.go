@@ -193,9 +193,6 @@ func (t *tableEditor) runCommand(command *pg.AlterTableCmd, relation catalog.Rel
 func (t *tableEditor) alterStorageParameters(command *pg.AlterTableCmd, index *catalog.Index) (err error) {
 	parameters, nodes := &t.table.Options, command.Def.GetList().GetItems()
 	if index != nil {
-		if command.Subtype == pg.AlterTableType_AT_SetRelOptions {
-			return setIndexParameters(t.table.GetIndex(index.OID), nodes)
-		}
 		parameters = &t.table.GetIndex(index.OID).Options
 	}
 	if command.Subtype == pg.AlterTableType_AT_SetRelOptions {

@@ -254,9 +254,6 @@ func (t *tableEditor) rebindExpressions(oldFormatter *deparse.Formatter, old *ca
 				return false, err
 			}
 		}
-		if err := checkVectorIndex(index); err != nil {
-			return false, err
-		}
 	}
 	return hasChangedExpression, nil
 }

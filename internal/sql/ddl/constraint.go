@@ -215,12 +215,10 @@ func (t *tableEditor) validateConstraint(name string) error {
 			`constraint "%s" of relation "%s" is not a foreign key or check constraint`, name, t.table.Name)
 	case constraint.Check != nil && constraint.Check.NotValid:
 		constraint.Check.NotValid = false
-		return t.validateEnforcedCheck(constraint.Check)
+		return t.validateCheck(constraint.Check)
 	case constraint.ForeignKey != nil && constraint.ForeignKey.NotValid:
 		constraint.ForeignKey.NotValid = false
-		return t.validateEnforced(constraint.ForeignKey.OID, constraint.ForeignKey.ReferencedTableOID, func() error {
-			return t.validateForeignKey(t.getSaved(), constraint.ForeignKey)
-		})
+		return t.validateForeignKey(t.getSaved(), constraint.ForeignKey)
 	}
 	return nil
 }

@@ -186,7 +186,7 @@ func (e *executor) refreshView(statement *pg.RefreshMatViewStmt) error {
 // checkConcurrentRefresh enforces the conditions that PostgreSQL puts on REFRESH ... CONCURRENTLY.
 func checkConcurrentRefresh(view *catalog.Table, skipsData bool) error {
 	isKey := func(index *catalog.Index) bool {
-		return index.Unique && !index.IsBuilding && index.Predicate == "" && !slices.Contains(index.GetKeyColumnIDs(), 0)
+		return index.Unique && index.Predicate == "" && !slices.Contains(index.GetKeyColumnIDs(), 0)
 	}
 	switch {
 	case view.Unpopulated:

@@ -40,12 +40,6 @@ type Host interface {
 	ExcludeReaders(oids []catalog.OID, current, changed *catalog.Catalog) error
 	// EnableTemporaryStorage makes the transaction serve the keys of temporary tables and sequences.
 	EnableTemporaryStorage()
-	// RunAtSnapshot gives read the latest committed rows, without locks and without the transaction's writes.
-	RunAtSnapshot(read func() error) error
-	// HasWrites reports whether the transaction has written anything.
-	HasWrites() bool
-	// AllowsExtendedTypes reports whether clusterconfig.ExtendedTypeVersion is active.
-	AllowsExtendedTypes() bool
 }
 
 // executor is the state of one statement. Its Environment.Catalog follows the editor, so that expressions see the
@@ -66,10 +60,6 @@ type executor struct {
 	alteredTableOID catalog.OID
 	// skipsOwnerCheck is set by resolveUnowned.
 	skipsOwnerCheck bool
-	// concurrent is nil unless the statement is a step of it.
-	concurrent *ConcurrentChange
-	// isAtSnapshot is set during Host.RunAtSnapshot, and isRemovingBuilds during removeDependentBuilds.
-	isAtSnapshot, isRemovingBuilds bool
 }
 
 // IsStatement reports whether Execute handles node.
@@ -313,10 +303,6 @@ func (e *executor) put(object catalog.Object) error {
 	}
 	if e.editor.IsUnchanged(object) {
 		return nil
-	} else if err := e.removeDependentBuilds(object.GetHeader().OID); err != nil {
-		return err
-	} else if table, isTable := object.(*catalog.Table); isTable {
-		e.removeBuilds(table)
 	}
 	if err := e.prepareChange(object.GetHeader().OID); err != nil {
 		return err
@@ -324,7 +310,7 @@ func (e *executor) put(object catalog.Object) error {
 	if oid := object.GetHeader().OID; oid >= catalog.FirstUserOID && e.editor.GetCatalog().GetObject(oid) == nil {
 		e.initializeOwnership(object)
 	}
-	if err := cmp.Or(e.checkTypeUsage(object), e.checkClusterVersion(object)); err != nil {
+	if err := e.checkTypeUsage(object); err != nil {
 		return err
 	}
 	if err := e.editor.Put(object); err != nil {

@@ -92,9 +92,6 @@ func (e *executor) dropObjects(targets []catalog.Dependency, behavior pg.DropBeh
 
 // removeObject removes a top-level object with its storage. It ignores the OID of a table's part.
 func (e *executor) removeObject(oid catalog.OID) error {
-	if err := e.removeDependentBuilds(oid); err != nil {
-		return err
-	}
 	switch object := e.Catalog.GetObject(oid).(type) {
 	case nil:
 		return nil

@@ -24,9 +24,7 @@ func (t *tableEditor) addExclusion(constraint *pg.Constraint) error {
 		if err != nil {
 			return err
 		}
-		if operator == "~=" {
-			return sqlstate.Unsupportedf("operator ~= in an exclusion constraint")
-		} else if !slices.Contains(exclusionOperators, operator) {
+		if !slices.Contains(exclusionOperators, operator) {
 			return sqlstate.Errorf(sqlstate.WrongObjectType, "operator %s is not commutative", operator).
 				WithDetail("Only commutative operators can be used in exclusion constraints.")
 		}
@@ -46,17 +44,8 @@ func (t *tableEditor) validateExclusion(index *catalog.Index) error {
 	saved := t.getSaved()
 	index = saved.GetIndex(index.OID)
 	query, err := exec.CompileConflictQuery(t.Environment, saved, index, exec.ConflictOfAnyRow)
-	if err != nil {
+	if err != nil || t.isNew {
 		return err
-	}
-	for _, key := range index.Keys {
-		// The check of a write finds the written row by the equality of its keys.
-		if !key.Type.IsComparable() {
-			return sqlstate.Unsupportedf("an exclusion constraint on type %s", key.Type)
-		}
-	}
-	if t.isNew {
-		return nil
 	}
 	first, second, err := query.Find(t.Environment, nil)
 	if first == nil {

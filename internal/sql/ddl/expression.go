@@ -21,9 +21,6 @@ import (
 func (e *executor) getFormatter() *deparse.Formatter {
 	formatter := pgcatalog.NewFormatter(e.Environment, deparse.StyleStored)
 	formatter.Output.SearchPath, formatter.Input.Meter = catalog.StoredSearchPath, e.Meter
-	if !e.host.AllowsExtendedTypes() {
-		formatter.CheckValue = checkBaseVersionValue
-	}
 	return formatter
 }
 

@@ -4,7 +4,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -32,25 +31,6 @@ func (e *executor) createExtension(statement *pg.CreateExtensionStmt) error {
 	}
 	if err := e.checkDatabasePrivilege(catalog.PrivilegeCreate); err != nil {
 		return err
-	}
-	return e.installExtension(available, schema, options["cascade"] != nil)
-}
-
-// installExtension first installs a missing prerequisite in the same schema, if isCascade is set.
-func (e *executor) installExtension(available *catalog.Extension, schema *catalog.Schema, isCascade bool) error {
-	if prerequisite := available.GetPrerequisite(); prerequisite != nil && e.Catalog.FindExtension(prerequisite.Name) == nil {
-		if !isCascade {
-			return sqlstate.Errorf(sqlstate.UndefinedObject, `required extension "%s" is not installed`, prerequisite.Name).
-				WithHint("Use CREATE EXTENSION ... CASCADE to install required extensions too.")
-		}
-		if err := e.installExtension(prerequisite, schema, isCascade); err != nil {
-			return err
-		}
-	}
-	for _, defined := range types.NewExtensionTypes(available.OID, schema.Name) {
-		if err := e.checkTypeNameUnused(schema.OID, defined.Name); err != nil {
-			return err
-		}
 	}
 	extension := *available
 	extension.SchemaOID = schema.OID

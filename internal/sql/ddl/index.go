@@ -75,8 +75,6 @@ func (t *tableEditor) defineIndex(statement *pg.IndexStmt, constraint catalog.Co
 	}
 	if index.ID, err = t.allocateIndexID(&t.table.Header); err != nil {
 		return err
-	} else if t.canBuildConcurrently() {
-		return t.startBuild(index, 0)
 	}
 	if err := t.backfillIndex(index.OID); err != nil {
 		return err
@@ -85,7 +83,7 @@ func (t *tableEditor) defineIndex(statement *pg.IndexStmt, constraint catalog.Co
 }
 
 func (t *tableEditor) bindIndex(statement *pg.IndexStmt) (*catalog.Index, error) {
-	if err := t.checkIndexMethod(statement); err != nil {
+	if err := checkIndexMethod(statement); err != nil {
 		return nil, err
 	}
 	index := &catalog.Index{Method: statement.AccessMethod, Unique: statement.Unique && !statement.Deferrable,
@@ -114,26 +112,21 @@ func (t *tableEditor) bindIndex(statement *pg.IndexStmt) (*catalog.Index, error)
 	if slices.Contains(index.Dependencies, catalog.Dependency{OID: t.table.OID}) {
 		return nil, sqlstate.Unsupportedf("an index on a whole-row reference")
 	}
-	if err := setIndexParameters(index, statement.Options); err != nil {
-		return nil, err
-	}
-	return index, checkVectorIndex(index)
+	var err error
+	index.Options, err = setStorageParameters(nil, statement.Options)
+	return index, err
 }
 
-func (e *executor) checkIndexMethod(statement *pg.IndexStmt) error {
+func checkIndexMethod(statement *pg.IndexStmt) error {
 	const unsupported = `access method "%s" does not support %s`
 	switch method := statement.AccessMethod; {
-	case !e.Catalog.HasAccessMethod(method):
+	case catalog.FindAccessMethod(method) == 0:
 		return newUndefinedAccessMethodError(method)
 	case len(statement.IndexParams)+len(statement.IndexIncludingParams) > maxIndexColumnCount:
 		return sqlstate.Errorf(sqlstate.TooManyColumns, "cannot use more than %d columns in an index", maxIndexColumnCount)
 	case method != catalog.MethodBTree && statement.Unique:
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, unsupported, method, "unique indexes")
-	case catalog.IsVectorMethod(method) && len(statement.IndexIncludingParams) > 0:
-		return sqlstate.Errorf(sqlstate.FeatureNotSupported, unsupported, method, "included columns")
-	case catalog.IsVectorMethod(method) && len(statement.ExcludeOpNames) > 0:
-		return sqlstate.Unsupportedf("an exclusion constraint with access method %s", method)
-	case (method == "hash" || catalog.IsVectorMethod(method)) && len(statement.IndexParams) > 1:
+	case method == "hash" && len(statement.IndexParams) > 1:
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, unsupported, method, "multicolumn indexes")
 	}
 	return checkTablespace(statement.TableSpace)

@@ -72,25 +72,15 @@ func (e *executor) rebuildTablesIndexes(isSelected func(*catalog.Table) bool) er
 func (e *executor) rebuildIndexes(table *catalog.Table, selected ...*catalog.Index) error {
 	defer e.SwitchToOwner(table)()
 	return e.editTable(table, func(t *tableEditor) error {
-		for _, index := range t.table.Indexes {
-			isSame := func(other *catalog.Index) bool { return other.OID == index.OID }
-			if index.IsBuilding || !index.IsStored() && !index.IsInverted() || !slices.ContainsFunc(selected, isSame) {
+		for position, index := range t.table.Indexes {
+			if !index.IsStored() && !index.IsInverted() || !slices.Contains(selected, table.Indexes[position]) {
 				continue
 			}
+			t.dropIndexStorage(index)
 			id, err := t.allocateIndexID(&table.Header)
 			if err != nil {
 				return err
 			}
-			// A valid index has enforced its constraint, which therefore needs no validation.
-			if t.canBuildConcurrently() && (!index.IsInvalid || !index.IsCheckedLater()) {
-				replacement := *index
-				replacement.ID, t.table.Indexes = id, append(t.table.Indexes, &replacement)
-				if err := t.startBuild(&replacement, index.OID); err != nil {
-					return err
-				}
-				continue
-			}
-			t.dropIndexStorage(index)
 			index.ID, index.IsInvalid = id, false
 			if err := t.backfillIndex(index.OID); err != nil {
 				return err

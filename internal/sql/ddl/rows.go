@@ -16,9 +16,6 @@ import (
 // Storage that this transaction has allocated has no other
 // writers.
 func (e *executor) lockTables(definitions ...*catalog.Table) error {
-	if e.isAtSnapshot {
-		return nil
-	}
 	var spans []keys.Span
 	for _, definition := range definitions {
 		if err := e.prepareChange(definition.OID); err != nil {
@@ -70,18 +67,14 @@ func (t *tableEditor) writeRows(write func(saved *catalog.Table, writer *table.W
 	if err := t.save(); err != nil {
 		return err
 	}
-	return t.useWriter(t.getSaved(), write)
-}
-
-func (e *executor) useWriter(definition *catalog.Table, write func(*catalog.Table, *table.Writer) error) error {
-	compiled := &evaluators{executor: e, table: definition}
+	compiled := &evaluators{executor: t.executor, table: t.getSaved()}
 	defer compiled.close()
 	writer, err := table.NewWriter(table.WriterOptions{
-		Reporter: e.newReporter(compiled.table), Compile: compiled.compileText, IsBuildingIndexes: true})
+		Reporter: t.newReporter(compiled.table), Compile: compiled.compileText, IsBuildingIndexes: true})
 	if err != nil {
 		return err
 	}
-	writer.SetSession(e.GetViewer(), e.Meter)
+	writer.SetSession(t.GetViewer(), t.Meter)
 	return write(compiled.table, writer)
 }
 

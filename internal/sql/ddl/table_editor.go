@@ -46,12 +46,6 @@ func (e *executor) editTable(definition *catalog.Table, change func(*tableEditor
 	if err := t.reload(); err != nil {
 		return err
 	}
-	if t.table.HasIndexBuilds() {
-		t.removeBuilds(t.table)
-		if err := t.save(); err != nil {
-			return err
-		}
-	}
 	if err := change(t); err != nil {
 		return err
 	}

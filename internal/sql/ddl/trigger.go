@@ -71,14 +71,7 @@ func (e *executor) resolveTriggerFunction(names []*pg.Node) (*catalog.Function, 
 			return function, nil
 		}
 	}
-	function, err := e.resolveFunction(pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: names})
-	if provided := e.Catalog.GetFunction(catalog.ModDateTimeOID); provided != nil && sqlstate.HasCode(err, sqlstate.UndefinedFunction) {
-		schemaName, bareName, _ := catalog.SplitName(names) // resolveFunction has accepted them.
-		if bareName == provided.Name && slices.Contains(e.Catalog.GetSearchedSchemas(e.SearchPath, schemaName), e.Catalog.GetSchema(provided.SchemaOID)) {
-			return provided, nil
-		}
-	}
-	return function, err
+	return e.resolveFunction(pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: names})
 }
 
 func checkTriggerClauses(statement *pg.CreateTrigStmt, triggerType catalog.TriggerType, table *catalog.Table) error {

@@ -27,8 +27,6 @@ func (e *executor) resolveTypeDefiner(objectType pg.ObjectType, name *pg.Node) (
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "%s is not a domain", resolved)
 	case definer == nil:
 		return nil, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "must be owner of type %s", resolved)
-	case resolved.ExtensionOID != 0 && resolved.Domain == nil:
-		return nil, sqlstate.Unsupportedf("altering or dropping type %s apart from its extension", resolved)
 	case resolved.Element != nil && resolved.Domain == nil:
 		return nil, sqlstate.Errorf(sqlstate.WrongObjectType, "cannot alter array type %s", resolved)
 	case isTable && !table.IsType():

@@ -38,7 +38,6 @@ type Deparser struct {
 	// UsedRelations receives the names of the relations whose columns the printed text references.
 	UsedRelations []string
 
-	visitExpr    func(*plan.Expr) // If set, it receives each printed expression.
 	output       []byte
 	indentation  int
 	isSingleLine bool

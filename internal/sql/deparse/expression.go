@@ -17,9 +17,6 @@ import (
 
 // writeExpr prints an expression. showImplicit selects whether a cast at its root is printed if it is implicit.
 func (d *Deparser) writeExpr(e *plan.Expr, showImplicit bool) {
-	if d.visitExpr != nil {
-		d.visitExpr(e)
-	}
 	if e.Keyword != "" {
 		d.write(e.Keyword)
 		return

@@ -37,8 +37,6 @@ type Formatter struct {
 	Style    Style
 	// DatabaseName may qualify a name in a regclass literal.
 	DatabaseName string
-	// CheckValue, if set, can refuse a printed expression. It gets the value of a constant or a literal, and otherwise NULL.
-	CheckValue func(valueType *types.Type, value types.Datum) error
 }
 
 // Result is printed SQL with what was learned about it.
@@ -64,9 +62,6 @@ func (f *Formatter) newPrinter(registers []plan.Column) *printer {
 		p.Settings = &f.Settings
 	}
 	p.NormalizeLiteral = p.normalizeLiteral
-	if f.CheckValue != nil {
-		p.visitExpr = func(expr *plan.Expr) { p.err = cmp.Or(p.err, f.CheckValue(expr.Type, expr.Value)) }
-	}
 	return p
 }
 
@@ -89,9 +84,6 @@ func (p *printer) normalizeLiteral(text string, literalType *types.Type) string 
 		output.Names = storedObjectNames{output.Names, p}
 	}
 	value, err := literalType.ParseText(&input, text)
-	if err == nil && f.CheckValue != nil {
-		err = f.CheckValue(literalType, value)
-	}
 	if err != nil {
 		p.err = err
 		return text

@@ -73,10 +73,6 @@ func (e *execution) compileSubscript(expr *plan.Expr) evaluator {
 		if expr.Kind == plan.ExprSlice {
 			return values[0].GetArray().GetSlice(lower, upper), nil
 		}
-		if expr.Args[0].Type.Family == types.FamilyPoint {
-			x, y := values[0].GetPoint()
-			return types.NewVector([]types.Datum{types.NewFloat(x), types.NewFloat(y)}).GetArray().GetElement(upper), nil
-		}
 		return values[0].GetArray().GetElement(upper), nil
 	}
 }

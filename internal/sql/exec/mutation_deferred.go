@@ -117,9 +117,7 @@ func runDeferredChecks(environment *Environment, checks []deferredCheck) error {
 		case err != nil:
 		case check.reference == nil:
 		case check.isRemoval:
-			if err = checkParentLockable(environment, check.reference); err == nil {
-				err = queue.addRemovedKey(check.reference, catalog.ActionNoAction, removedKey{oldValues: check.values})
-			}
+			err = queue.addRemovedKey(check.reference, catalog.ActionNoAction, removedKey{oldValues: check.values})
 		default:
 			err = check.verify(environment)
 		}

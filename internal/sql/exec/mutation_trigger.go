@@ -76,7 +76,7 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 		if !isTriggered {
 			continue
 		}
-		if slices.Contains(catalog.BuiltinTriggers, trigger.Function) || trigger.FunctionOID == catalog.ModDateTimeOID {
+		if slices.Contains(catalog.BuiltinTriggers, trigger.Function) {
 			if isKept, err := w.callBuiltinTrigger(trigger, &event); !isKept || err != nil {
 				return false, err
 			}
@@ -109,9 +109,6 @@ func (w *tableWriter) callBuiltinTrigger(trigger *plan.Trigger, event *triggerEv
 	if trigger.Function == catalog.TextSearchTrigger {
 		return true, w.updateSearchVector(trigger.Arguments, event)
 	}
-	if trigger.FunctionOID == catalog.ModDateTimeOID {
-		return true, w.setModificationTime(trigger.Arguments, event)
-	}
 	if event.timing != beforeRow || event.event != catalog.TriggerOnUpdate {
 		return false, sqlstate.Errorf(sqlstate.TriggerProtocolViolated, "%s: must be called before update for each row", trigger.Function.Name)
 	}
@@ -122,19 +119,6 @@ func (w *tableWriter) callBuiltinTrigger(trigger *plan.Trigger, event *triggerEv
 		}
 	}
 	return false, nil
-}
-
-// setModificationTime is the trigger function moddatetime. Its argument is the column that gets the transaction's start time.
-func (w *tableWriter) setModificationTime(arguments []string, event *triggerEvent) error {
-	if event.timing != beforeRow || event.event != catalog.TriggerOnUpdate || len(arguments) != 1 {
-		return sqlstate.Errorf(sqlstate.InternalError, "moddatetime must be fired BEFORE UPDATE for each row, with a column name as its argument")
-	}
-	position, err := w.findTypedColumn(arguments[0], "a timestamp", types.FamilyTimestamp, types.FamilyTimestampTZ)
-	if err != nil {
-		return sqlstate.Errorf(sqlstate.TriggeredActionException, `moddatetime needs "%s" to be a column of type timestamp or timestamptz`, arguments[0])
-	}
-	event.newRow[position], err = w.target.Table.Columns[position].Type.ParseText(&w.environment.Settings, "now")
-	return err
 }
 
 // queueCall postpones an AFTER trigger to the end of the statement or, if it is deferred, of the transaction.

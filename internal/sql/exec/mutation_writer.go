@@ -73,9 +73,7 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 		}
 	}
 	for _, index := range target.Table.Indexes {
-		if index.IsBuilding {
-			continue
-		} else if index.IsCheckedLater() {
+		if index.IsCheckedLater() {
 			w.laterCheckedIndexes = append(w.laterCheckedIndexes, index)
 		}
 		if index.IsInvalid && index.EnforcesConstraint() {

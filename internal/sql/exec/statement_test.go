@@ -89,9 +89,6 @@ type soleHost struct{}
 func (soleHost) GetCommittedCatalog() *catalog.Catalog                                  { return catalog.Empty }
 func (soleHost) ExcludeReaders([]catalog.OID, *catalog.Catalog, *catalog.Catalog) error { return nil }
 func (soleHost) LockSchema(catalog.OID) error                                           { return nil }
-func (soleHost) AllowsExtendedTypes() bool                                              { return true }
-func (soleHost) HasWrites() bool                                                        { return true }
-func (soleHost) RunAtSnapshot(read func() error) error                                  { return read() }
 func (soleHost) EnableTemporaryStorage()                                                {}
 
 func compileStatement(t testing.TB, environment *exec.Environment, text string) *exec.Statement {

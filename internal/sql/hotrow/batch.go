@@ -60,7 +60,7 @@ func (q *Queues) runBatch(ctx context.Context, row uint64, firstRead kv.Read, se
 	}
 	b.meter.Start(context.Background())
 	b.txn = batchTxn{
-		Txn:      q.Database.Storage.Begin(kv.TxnOptions{SchemaVersion: b.schemaVersion, Meter: b.meter, SessionID: sessionID, DeferredUpload: &b.upload, ValidatesNotifications: true}),
+		Txn:      q.Database.Storage.Begin(kv.TxnOptions{SchemaVersion: b.schemaVersion, Meter: b.meter, SessionID: sessionID, DeferredUpload: &b.upload}),
 		database: q.Database.Storage, meter: b.meter, ctx: ctx,
 	}
 	defer b.close()

@@ -223,14 +223,6 @@ func (t *batchTxn) AdvanceSequence(_ context.Context, sequence kv.Sequence, coun
 	return first, allocatedCount, nil
 }
 
-// Notify makes its statement run alone if the notifications of the whole batch reach a limit.
-func (t *batchTxn) Notify(notification kv.Notification) error {
-	if t.Txn.Notify(notification) != nil {
-		return transaction.ErrNotBatched
-	}
-	return nil
-}
-
 // SetSequence makes its statement run alone, because the batch may hold values from before it.
 func (t *batchTxn) SetSequence(context.Context, kv.Sequence, kv.SequenceState, bool) error {
 	return transaction.ErrNotBatched

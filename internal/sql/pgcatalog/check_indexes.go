@@ -116,9 +116,7 @@ func (k *indexChecker) checkTable() error {
 		return err
 	}
 	for i, index := range k.table.Indexes {
-		if index.IsBuilding {
-			continue
-		} else if failure := expected[i].failure; failure != nil {
+		if failure := expected[i].failure; failure != nil {
 			k.addProblem(index, "the entry of a row cannot be computed: %s", failure.Message)
 			continue
 		}
@@ -152,7 +150,7 @@ func (k *indexChecker) digestRows() ([]entryDigest, error) {
 			}
 		}
 		for i, index := range k.table.Indexes {
-			if err == nil && index.IsStored() && !index.IsBuilding && expected[i].failure == nil {
+			if err == nil && index.IsStored() && expected[i].failure == nil {
 				err = writer.InsertIndexEntry(k.StatementContext, &expected[i], writer.GetEncoder(index), rowKey, row)
 				if failure, isSQLError := errors.AsType[*sqlstate.Error](err); isSQLError && slices.Contains(expressionErrorClasses, string(failure.Code[:2])) {
 					expected[i].failure, err = failure, nil

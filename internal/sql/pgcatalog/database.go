@@ -80,9 +80,7 @@ func (s *scan) listSessionDefaults() {
 func (s *scan) listAccessMethods() {
 	s.add("oid", heapMethodOID, "amname", "heap", "amtype", 't')
 	for _, method := range catalog.AccessMethods {
-		if s.Catalog.HasAccessMethod(method.Name) {
-			s.add("oid", method.OID, "amname", method.Name, "amtype", 'i')
-		}
+		s.add("oid", method.OID, "amname", method.Name, "amtype", 'i')
 	}
 }
 

@@ -62,10 +62,8 @@ func (s *scan) listDependencies() {
 	}
 	s.addWholeDependency(languageClass, plpgsqlLanguageOID, extensionMembership, catalog.ClassExtension, plpgsqlExtensionOID)
 	for object := range catalog.IterateObjects[catalog.Object](s.Catalog) {
-		for defined := range catalog.IterateDefinedTypes(object) {
-			if array := defined.GetArrayType(); array != nil {
-				s.addWholeDependency(catalog.ClassType, array.GetCatalogOID(), catalog.DependencyInternal, catalog.ClassType, defined.GetCatalogOID())
-			}
+		if defined := catalog.GetDefinedType(object); defined != nil && defined.GetArrayType() != nil {
+			s.addWholeDependency(catalog.ClassType, defined.GetArrayType().GetCatalogOID(), catalog.DependencyInternal, catalog.ClassType, defined.GetCatalogOID())
 		}
 		switch object := object.(type) {
 		case *catalog.Table:
@@ -78,12 +76,9 @@ func (s *scan) listDependencies() {
 				s.addWholeDependency(catalog.ClassRule, object.GetRuleOID(), catalog.DependencyInternal, catalog.ClassRelation, object.OID)
 			}
 		case *catalog.Extension:
-			for _, defined := range object.Types {
-				s.addWholeDependency(catalog.ClassType, defined.OID, extensionMembership, catalog.ClassExtension, object.OID)
-				s.addWholeDependency(catalog.ClassType, defined.GetArrayType().OID, extensionMembership, catalog.ClassExtension, object.OID)
-			}
-			if function := object.GetTriggerFunction(); function != nil {
-				s.addWholeDependency(catalog.ClassFunction, function.OID, extensionMembership, catalog.ClassExtension, object.OID)
+			if object.Type != nil {
+				s.addWholeDependency(catalog.ClassType, object.Type.OID, extensionMembership, catalog.ClassExtension, object.OID)
+				s.addWholeDependency(catalog.ClassType, object.Type.GetArrayType().OID, extensionMembership, catalog.ClassExtension, object.OID)
 			}
 			functions, _ := builtins.LookupExtensionFunctions(object.Name)
 			for _, function := range functions {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -21,6 +22,9 @@ func (r *registry) defineNameFunctions() {
 	r.define("current_schema", types.Name, getCurrentSchema)
 	r.define("current_schemas", types.Name.GetArrayType(), listCurrentSchemas, types.Bool)
 	r.define("pg_trigger_depth", types.Int4, func(c call) (any, error) { return c.Triggers.GetTriggerDepth(), nil })
+	r.define("pg_notify", types.Void, func(c call) (any, error) {
+		return types.VoidValue, builtins.CheckNotification(c.getText(0), c.getText(1))
+	}, types.Text, types.Text).AcceptsNull = true
 	r.define("pg_my_temp_schema", types.Oid, func(c call) (any, error) {
 		return choose(c.Catalog.HasTemporaryObjects(), catalog.TemporarySchemaOID, 0), nil
 	})

@@ -62,9 +62,6 @@ func (s *scan) listProcedures() {
 			s.addProcedure(describeBuiltin(function, schemaOID), choose(function.Kind == builtins.KindAggregate, 'a', 'f'))
 		}
 	})
-	if function := s.Catalog.GetFunction(catalog.ModDateTimeOID); function != nil && s.accepts("oid", function.OID) {
-		s.addProcedure(function, 'f')
-	}
 	s.listTypeFunctions()
 }
 

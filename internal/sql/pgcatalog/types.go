@@ -33,8 +33,6 @@ func getStorage(t *types.Type) rune {
 		return 'p'
 	case t.Is(types.Numeric):
 		return 'm'
-	case t.IsDenseVector():
-		return 'e'
 	default:
 		return 'x'
 	}
@@ -76,7 +74,7 @@ func (s *scan) listTypes() {
 		objects = slices.Values([]catalog.Object{s.Catalog.GetTypeDefiner(catalog.OID(expected.GetInt()))})
 	}
 	for object := range objects {
-		for defined := range catalog.IterateDefinedTypes(object) {
+		if defined := catalog.GetDefinedType(object); defined != nil {
 			s.addType(defined, object.GetHeader().SchemaOID)
 			if array := defined.GetArrayType(); array != nil {
 				s.addType(array, object.GetHeader().SchemaOID)

@@ -6,8 +6,6 @@
 package plan
 
 import (
-	"slices"
-
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -111,11 +109,6 @@ type Binding struct {
 	Volatility builtins.Volatility
 	// ConstantSize is the memory of the literals, including those of views and of the catalog's expressions.
 	ConstantSize int
-}
-
-// ReadsSystemRelation reports whether Tables has a relation of pg_catalog or information_schema.
-func (b *Binding) ReadsSystemRelation() bool {
-	return slices.ContainsFunc(b.Tables, func(table *catalog.Table) bool { return table.Kind == catalog.KindSystem })
 }
 
 // Statement is a compiled SELECT, INSERT, UPDATE, DELETE or EXPLAIN. It is immutable and holds no tenant or session

@@ -20,7 +20,7 @@ func (p *planner) isSameRow(query *plan.Query, source, target *plan.Source) bool
 		return true
 	}
 	return slices.ContainsFunc(target.Table.ListStoredIndexes(), func(index *catalog.Index) bool {
-		return index.Unique && !index.IsBuilding && !index.IsCheckedLater() && index.Predicate == "" &&
+		return index.Unique && !index.IsCheckedLater() && index.Predicate == "" &&
 			!slices.ContainsFunc(plan.FindPositions(target.Table, index.GetKeyColumnIDs()), func(position int) bool {
 				return position < 0 || !isEquated(source.Columns[position], target.Columns[position])
 			})

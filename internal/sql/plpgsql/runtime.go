@@ -44,7 +44,7 @@ type Host interface {
 	ReleaseSavepoint(savepoint any)
 	// OpenCursor creates a cursor of the session from the rows that fill adds, and returns its name, which it generates
 	// if name is empty.
-	OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error)
+	OpenCursor(name string, columns []plan.Column, fill func(addRow func([]types.Datum) error) error) (string, error)
 	// OpenStreamingCursor is OpenCursor for a cursor that takes over rows. It moves only forward unless isBuffered is set.
 	OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool) (string, error)
 	MoveCursor(request *pg.FetchStmt) (CursorPosition, error)

@@ -47,8 +47,6 @@ func getSubscriptedType(containerType *types.Type, isSlice bool) (*types.Type, e
 		return nil, sqlstate.Errorf(sqlstate.DatatypeMismatch, "jsonb subscript does not support slices")
 	case containerType.Is(types.JSONB):
 		return types.JSONB, nil
-	case containerType.Is(types.Point):
-		return nil, sqlstate.Unsupportedf("assignment to a subscript of type %s", containerType)
 	case containerType.Element == nil:
 		return nil, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot subscript type %s because it does not support subscripting", containerType)
 	case isSlice:

@@ -5,7 +5,6 @@ import (
 	"context"
 	"hash/maphash"
 	"sync/atomic"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -22,9 +21,6 @@ type Snapshot struct {
 	Catalog *catalog.Catalog
 	// loadedVersion is that of the catalog from which this node's sessions have derived Catalog, with which it shares memory.
 	loadedVersion kv.Version
-	// HasIndexBuilds is set if a table has one. NextBuildCheckTime is when this node next looks for abandoned ones, or nil.
-	HasIndexBuilds     bool
-	NextBuildCheckTime atomic.Pointer[time.Time]
 }
 
 // Cache holds the newest Snapshot of one database. It is a hint: the home range verifies its version. It is safe for
@@ -121,7 +117,7 @@ func (c *Cache) InstallCommitted(version kv.Version, committed *catalog.Catalog,
 		shared = committed
 		c.catalogs.Put(&c.quota, key, shared, shared.GetMemorySize())
 	}
-	snapshot := &Snapshot{Version: version, Catalog: shared, loadedVersion: version, HasIndexBuilds: len(shared.ListTablesWithIndexBuilds()) > 0}
+	snapshot := &Snapshot{Version: version, Catalog: shared, loadedVersion: version}
 	if base != nil && shared == committed {
 		snapshot.loadedVersion = base.loadedVersion
 	}

@@ -67,7 +67,7 @@ func (e *IndexEncoder) getIndexedValues(row []types.Datum) ([]types.Datum, error
 // replacePostings changes the entries of an inverted index from those of oldRow to those of newRow. Either row may be nil.
 func (w *Writer) replacePostings(txn kv.Writer, e *IndexEncoder, oldRowKey, newRowKey []byte, oldRow, newRow []types.Datum) error {
 	oldValues, err := e.getIndexedValues(oldRow)
-	if e.filterOldRowError(err) != nil {
+	if err != nil {
 		return err
 	}
 	newValues, err := e.getIndexedValues(newRow)

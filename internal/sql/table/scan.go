@@ -27,11 +27,14 @@ func Scan(ctx context.Context, txn kv.Rows, meter *admission.Meter, definition *
 		}
 		result := results[0]
 		for result.GetRowCount() > 0 {
-			key, err := decoder.takeRow(meter, &result, row)
-			if err == nil {
-				err = visit(key, row)
+			key, value := result.TakeKeyedRow()
+			if err := meter.Step(1 + len(decoder.columns)); err != nil {
+				return err
 			}
-			if err != nil {
+			if err := decoder.Decode(value, row); err != nil {
+				return err
+			}
+			if err := visit(key, row); err != nil {
 				return err
 			}
 		}
@@ -39,38 +42,6 @@ func Scan(ctx context.Context, txn kv.Rows, meter *admission.Meter, definition *
 			return nil
 		}
 	}
-}
-
-// ScanPage is Scan for one read of at most rowLimit rows in span, until visit returns false. It returns the rest of span.
-func ScanPage(ctx context.Context, txn kv.Rows, meter *admission.Meter, definition *catalog.Table, positions []int, span keys.Span, rowLimit int,
-	visit func(rowKey []byte, row []types.Datum) (shouldContinue bool, _ error)) (rest keys.Span, _ error) {
-	decoder, selection := selectColumns(definition, positions)
-	results, err := txn.Read(ctx, []kv.Read{{Start: span.Start, End: span.End, Limit: rowLimit, Selection: selection}}, kv.ReadOptions{})
-	if err != nil {
-		return span, err
-	}
-	result, row := results[0], make([]types.Datum, len(definition.Columns))
-	for result.GetRowCount() > 0 {
-		key, err := decoder.takeRow(meter, &result, row)
-		if err != nil {
-			return span, err
-		} else if shouldContinue, err := visit(key, row); err != nil || !shouldContinue {
-			return keys.Span{Start: keys.MakePrefixEnd(key), End: span.End}, err
-		}
-	}
-	if result.Resume == nil {
-		return keys.Span{Start: span.End, End: span.End}, nil
-	}
-	return keys.Span{Start: result.Resume, End: span.End}, nil
-}
-
-// takeRow moves the first row of result to row.
-func (d *Decoder) takeRow(meter *admission.Meter, result *kv.Result, row []types.Datum) (rowKey []byte, _ error) {
-	key, value := result.TakeKeyedRow()
-	if err := meter.Step(1 + len(d.columns)); err != nil {
-		return nil, err
-	}
-	return key, d.Decode(value, row)
 }
 
 func selectColumns(definition *catalog.Table, positions []int) (*Decoder, *kv.Selection) {

@@ -10,7 +10,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // WriterOptions configures a Writer.
@@ -180,7 +179,7 @@ func (w *Writer) updateIndexEntry(ctx context.Context, txn kv.Writer, encoder *I
 	if encoder.invertedColumns != nil {
 		return w.replacePostings(txn, encoder, oldRowKey, newRowKey, oldRow, newRow)
 	}
-	if w.oldEntryKey, err = encoder.encodeEntryKey(w.oldEntryKey, oldRowKey, oldRow); encoder.filterOldRowError(err) != nil {
+	if w.oldEntryKey, err = encoder.encodeEntryKey(w.oldEntryKey, oldRowKey, oldRow); err != nil {
 		return err
 	}
 	if w.newEntryKey, err = encoder.encodeEntryKey(w.newEntryKey, newRowKey, newRow); err != nil {
@@ -208,23 +207,10 @@ func (w *Writer) DeleteRow(txn kv.Writer, rowKey []byte, row []types.Datum) (err
 			err = w.replacePostings(txn, encoder, rowKey, nil, row, nil)
 		} else if w.oldEntryKey, err = encoder.encodeEntryKey(w.oldEntryKey, rowKey, row); len(w.oldEntryKey) > 0 {
 			err = txn.Delete(w.oldEntryKey)
-		} else {
-			err = encoder.filterOldRowError(err)
 		}
 		if err != nil {
 			return err
 		}
 	}
 	return txn.Delete(rowKey)
-}
-
-// filterOldRowError takes the error of computing a stored row's entry. A building index has no entry for a row whose values
-// cause one, and must not prevent its repair.
-func (e *IndexEncoder) filterOldRowError(err error) error {
-	if err == nil || !e.Index.IsBuilding {
-		return err
-	} else if code := sqlstate.Convert(err).Code; code[:2] == "22" || code[:2] == "P0" || code == sqlstate.ProgramLimitExceeded {
-		return nil
-	}
-	return err
 }

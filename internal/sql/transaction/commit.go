@@ -45,17 +45,14 @@ func (r *Runner) commitEffects() error {
 	if err := r.CheckUsable(); err != nil {
 		return err
 	}
-	if r.storage.Txn == nil || !r.transaction.hasQueried {
-		return r.commitSessionState(func() error { return nil })
-	}
-	r.OpenRetryScope()
-	hasDeferredWork := !r.environment.Deferred.IsEmpty()
-	err := r.Verifier.verifyError(r.finishWrites())
-	r.transaction.isCommitting = true
-	if err != nil {
-		return err
-	}
-	return r.commitSessionState(func() error {
+	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {
+		r.OpenRetryScope()
+		hasDeferredWork := !r.environment.Deferred.IsEmpty()
+		err := r.Verifier.verifyError(r.finishWrites())
+		t.isCommitting = true
+		if err != nil {
+			return err
+		}
 		version, err := r.commitStorageTransaction(hasDeferredWork)
 		if err != nil {
 			return err
@@ -64,17 +61,9 @@ func (r *Runner) commitEffects() error {
 		if r.Session.current.hasSchemaChange && version != 0 {
 			r.Session.schema = r.database.Schemas.InstallCommitted(version, r.Session.current.editedCatalog.WithoutTemporaryObjects(), r.Session.schema)
 		}
-		return nil
-	})
-}
-
-// commitSessionState keeps the transaction's changes of the session if commitStorage succeeds.
-func (r *Runner) commitSessionState(commitStorage func() error) error {
-	err := r.commitWithListenActions(commitStorage)
-	if err == nil {
-		r.Session.commitChanges()
 	}
-	return err
+	r.Session.commitChanges()
+	return nil
 }
 
 // finishWrites runs the deferred triggers and the remaining rows of WITH HOLD cursors, each of which can cause more of

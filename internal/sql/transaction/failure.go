@@ -66,8 +66,8 @@ func (r *Runner) skipMessagesAfter(failed step) {
 // verifyError replaces an error that an outdated catalog, a provisional read or a deleted database may have caused.
 func (v *Verifier) verifyError(err error) error {
 	r := v.runner
-	sqlError, isSQLError := errors.AsType[*sqlstate.Error](err)
-	if !isSQLError || !r.retryScope.isOpen() || r.transaction.isCommitting {
+	sqlError, isFinal := errors.AsType[*sqlstate.Error](err)
+	if !isFinal || !r.retryScope.isOpen() || r.transaction.isCommitting {
 		return err
 	}
 	if !dependsOnData(sqlError) {

@@ -176,7 +176,7 @@ func (p *replay) replaySteps(steps []step) error {
 		c.running, p.originalValues, p.repeatedCount = stepEffects{}, original.values, 0
 		*r.output.Data = (*r.output.Data)[:0]
 		err := p.replayStep(original)
-		if sqlError, isSQLError := errors.AsType[*sqlstate.Error](err); err != nil && (!isSQLError || !dependsOnData(sqlError)) {
+		if sqlError, isFinal := errors.AsType[*sqlstate.Error](err); err != nil && (!isFinal || !dependsOnData(sqlError)) {
 			return err
 		}
 		if err != nil {

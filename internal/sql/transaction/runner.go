@@ -25,7 +25,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/exec"
-	"github.com/baltra/baltradb/internal/sql/notification"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/schema"
@@ -75,7 +74,6 @@ type Database struct {
 	// IsOperator is set for the operator's login, whose work another query node would charge to the database.
 	IsOperator     bool
 	transactionIDs advisory.IDAllocator
-	notifications  notification.Dispatcher
 }
 
 // Executor executes statements for a Runner, which commits between ExecutePortal and DeliverResult.
@@ -142,7 +140,6 @@ type Runner struct {
 	// messageTime is when the message of the running statement was first executed.
 	messageTime int64
 	sequences   sequenceTracker
-	listening   listenState
 
 	transaction  transaction
 	retryScope   retryScope
@@ -210,7 +207,6 @@ func NewRunner(config Config) *Runner {
 
 // Close rolls back the transaction, and releases the session's temporary tables and advisory locks.
 func (r *Runner) Close() {
-	r.listening.listener.RemoveChannels(r.listening.listener.ListChannels())
 	r.Session.committed.editedCatalog, r.Session.temporaryBase = nil, nil
 	r.rollBack(eventEnd)
 	r.database.Schemas.Hold(&r.Session.schemaHolder, [2]*schema.Snapshot{})

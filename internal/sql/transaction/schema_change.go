@@ -119,22 +119,3 @@ func (h *ddlHost) EnableTemporaryStorage() {
 		h.storage.Txn = h.storage.temporaryStore.Wrap(h.storage.Txn)
 	}
 }
-
-func (h *ddlHost) AllowsExtendedTypes() bool { return h.database.Storage.AllowsExtendedTypes() }
-
-func (h *ddlHost) HasWrites() bool { return h.storage.HasWrites() }
-
-func (h *ddlHost) RunAtSnapshot(read func() error) error {
-	txn, outer := h.storage.beginProbe(), h.environment.Txn
-	defer txn.Rollback()
-	// The first read verifies the catalog, and later schema changes do not concern its snapshot.
-	if _, err := txn.Read(h.environment.StatementContext, []kv.Read{{Start: unusedKey}}, kv.ReadOptions{}); err != nil {
-		return err
-	} else if err := txn.Check(h.environment.StatementContext); err != nil {
-		return err
-	}
-	txn.SetSchemaVersion(0)
-	h.environment.Txn = txn
-	defer func() { h.environment.Txn = outer }()
-	return read()
-}

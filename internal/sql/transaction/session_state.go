@@ -41,8 +41,6 @@ type stateVersion struct {
 	hasSchemaChange bool
 	// excludesCatalogReaders is set while the transaction holds the whole catalog as a kv.RecordLock.
 	excludesCatalogReaders bool
-	// listenActions is the last uncommitted LISTEN or UNLISTEN, or nil.
-	listenActions *listenAction
 	// definerOID is the argument of SwapDefiner.
 	definerOID catalog.OID
 }

@@ -72,9 +72,6 @@ func (t *storageTxn) beginTxn() {
 		r.startTransaction(time.Now())
 	}
 	r.Session.schema, t.storageUsage = r.database.Schemas.GetLatest(), storageUsage{}
-	if r.Session.schema.HasIndexBuilds && !r.isSessionReadOnly {
-		r.database.checkIndexBuilds(r.Session.schema)
-	}
 	current.isInteractive = current.isInteractive || current.state.isInBlock() && r.scope != ScopeCommittedScript
 	t.isInteractive = current.isInteractive || !r.retryScope.isRetryable()
 	t.txnCount++

@@ -49,10 +49,6 @@ func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 		return t.appendBinaryNetwork(output, d.GetNetwork())
 	case FamilyBitString:
 		return appendBinaryBitString(output, d.GetText())
-	case FamilyDenseVector, FamilyHalfVector:
-		return t.appendBinaryDenseVector(output, d)
-	case FamilyCube:
-		return appendBinaryCube(output, d)
 	case FamilyEnum:
 		return append(output, t.getLabel(d)...)
 	case FamilyRange:
@@ -114,10 +110,6 @@ func (t *Type) ParseBinary(data []byte) (Datum, error) {
 		return t.parseBinaryTextSearch(string(data))
 	case FamilyBitString:
 		return parseBinaryBitString(data)
-	case FamilyDenseVector, FamilyHalfVector:
-		return t.parseBinaryDenseVector(&binaryReader{data: data})
-	case FamilyCube:
-		return t.parseBinaryCube(&binaryReader{data: data})
 	case FamilyBytea:
 		return NewText(string(data)), nil
 	case FamilyNumeric:
@@ -166,7 +158,7 @@ func (t *Type) parseFixedBinary(data []byte) (Datum, error) {
 		}
 	case FamilyChar:
 		result = NewChar(data[0])
-	case FamilyUUID, FamilyPoint:
+	case FamilyUUID:
 		result = NewText(string(data))
 	case FamilyDate:
 		isInRange = !datetime.IsFiniteDate(value) || datetime.IsDateInRange(value)

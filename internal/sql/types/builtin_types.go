@@ -18,7 +18,6 @@ var (
 	JSON        = define(114, 199, "json", "", FamilyJSON, CategoryUser, -1)
 	RefCursor   = define(1790, 2201, "refcursor", "", FamilyText, CategoryUser, -1)
 	NodeTree    = define(194, 0, "pg_node_tree", "", FamilyText, CategoryInternal, -1)
-	Point       = define(600, 1017, "point", "", FamilyPoint, CategoryGeometric, 16)
 	CIDR        = define(650, 651, "cidr", "", FamilyNetwork, CategoryNetwork, -1)
 	Float4      = define(700, 1021, "float4", "real", FamilyFloat, CategoryNumeric, 4)
 	Float8      = define(701, 1022, "float8", "double precision", FamilyFloat, CategoryNumeric, 8).prefer()
@@ -79,6 +78,19 @@ var (
 	AnyCompatibleArray    = definePseudo(5078, "anycompatiblearray", -1)
 	AnyCompatibleNonArray = definePseudo(5079, "anycompatiblenonarray", 4)
 )
+
+// CIText is the type of the extension citext, as if it were installed in schema public. Its OID is fixed, so that
+// casts and operators can name it, and above those of built-in types, so that drivers treat it as user-defined.
+var CIText = NewCITextType("public")
+
+// CITextOID is the OID of CIText. That of its array type follows, and is the highest that a stored object can have.
+const CITextOID = 1_999_999_998
+
+// NewCITextType returns CIText in the given schema.
+func NewCITextType(schema string) *Type {
+	t := &Type{OID: CITextOID, Schema: schema, Name: "citext", Family: FamilyCIText, Category: CategoryString, Length: -1, Typmod: NoTypmod}
+	return t.attachArray(CITextOID + 1)
+}
 
 // TextArray is text[].
 var TextArray = Text.GetArrayType()

@@ -44,8 +44,6 @@ func (t *Type) GetComparator() func(a, b Datum) int {
 		return func(a, b Datum) int { return a.GetNetwork().Compare(b.GetNetwork()) }
 	case FamilyTSVector, FamilyTSQuery:
 		return t.compareTextSearch
-	case FamilyDenseVector, FamilyHalfVector:
-		return t.compareDenseVectors
 	case FamilyRange:
 		return t.compareRanges
 	case FamilyCIText:
@@ -94,8 +92,7 @@ func compareRecords(a, b Datum) int {
 		for xType.Element != nil && yType.Element != nil {
 			xType, yType = xType.Element, yType.Element
 		}
-		if (xType.Family != yType.Family || xType.Subtype != yType.Subtype) &&
-			!x.Values[i].IsNull() && !y.Values[i].IsNull() {
+		if (xType.Family != yType.Family || xType.Subtype != yType.Subtype) && !x.Values[i].IsNull() && !y.Values[i].IsNull() {
 			return cmp.Or(cmp.Compare(xType.Family, yType.Family), cmp.Compare(xType.OID, yType.OID))
 		}
 		if order := x.Type.Fields[i].Type.CompareNullable(x.Values[i], y.Values[i]); order != 0 {
@@ -124,8 +121,7 @@ func (t *Type) Hash(seed uint64, d Datum) uint64 {
 
 // hasEqualVariants reports whether different byte strings can be equal values of t.
 func (t *Type) hasEqualVariants() bool {
-	return t.Family == FamilyBPChar || t.Family == FamilyJSONB || t.Family == FamilyCIText || t.Family == FamilyTSQuery || t.Family == FamilyRange ||
-		t.IsDenseVector()
+	return t.Family == FamilyBPChar || t.Family == FamilyJSONB || t.Family == FamilyCIText || t.Family == FamilyTSQuery || t.Family == FamilyRange
 }
 
 // AreIdentical reports whether two values of one type have the same representation. NULL is identical to NULL;

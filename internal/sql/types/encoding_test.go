@@ -25,7 +25,7 @@ var (
 		[]Field{{Name: "name", Type: Text}, {Name: "price", Type: Numeric}, {Name: "tags", Type: TextArray}})
 	testTypes = []*Type{Bool, Int2, Int4, Int8, Oid, Float4, Float8, Numeric, Text, BPChar, Char, Bytea, UUID, Date, Time,
 		TimeTZ, Timestamp, TimestampTZ, Interval, JSONB, Inet, testEnum, testComposite, TextArray, Numeric.GetArrayType(),
-		Bytea.GetArrayType(), testEnum.GetArrayType(), testComposite.GetArrayType(), Vector, HalfVector, Vector.GetArrayType()}
+		Bytea.GetArrayType(), testEnum.GetArrayType(), testComposite.GetArrayType()}
 )
 
 func drawString(t *rapid.T) string {
@@ -106,13 +106,6 @@ func drawValue(t *rapid.T, valueType *Type) Datum {
 	case FamilyNetwork:
 		address, _ := netip.AddrFromSlice(drawValue(t, UUID).GetBytes()[:4+12*drawInt(0, 1)])
 		return NewNetwork(netip.PrefixFrom(address, int(drawInt(0, 32))))
-	case FamilyDenseVector, FamilyHalfVector:
-		limit := float32(math.MaxFloat32)
-		if valueType.Is(HalfVector) {
-			limit = 65504
-		}
-		element := rapid.OneOf(rapid.Float32Range(-limit, limit), rapid.SampledFrom([]float32{-limit, float32(math.Copysign(0, -1)), 0, limit}))
-		return valueType.encodeVector(rapid.SliceOfN(element, 1, 10).Draw(t, "elements"))
 	case FamilyEnum:
 		return NewFloat(rapid.SampledFrom(valueType.Labels).Draw(t, "label").SortOrder)
 	case FamilyArray:

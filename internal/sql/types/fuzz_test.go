@@ -10,7 +10,7 @@ import (
 )
 
 var fuzzedTypes = slices.Concat(testTypes, RangeTypes,
-	[]*Type{JSON, JSONPath, Name, CIDR, VarBit, CIText, TSVector, TSQuery, RegClass, Int2Vector, Point, Cube, JSONB.GetArrayType()})
+	[]*Type{JSON, JSONPath, Name, CIDR, VarBit, CIText, TSVector, TSQuery, RegClass, Int2Vector, JSONB.GetArrayType()})
 
 // checkParsed requires a clean error, or a value whose output is a fixed point of input and output.
 func checkParsed(t *testing.T, valueType *Type, value Datum, err error) {
@@ -38,7 +38,7 @@ func FuzzParseText(f *testing.F) {
 	for _, text := range []string{"-1_000.5e3", "0x1F", `\x00ff`, "2024-02-29T10:00:00.5+05:30 BC", "Feb 3, 24 1:02 pm Europe/Paris",
 		"1 year -2.5 days 3:04 ago", "P1Y2MT3.5S", `[0:1]={"a\"",NULL}`, `("a,b",1.5,"{x}")`, `{"a": [1e2, "\ud83d\ude00"]}`,
 		`strict $.a[1 to last] ? (@.b like_regex "x" && -@ > $v).size()`, "10.0.0.0/8", "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11",
-		`'a b':1A,2 c`, `!a:*B <2> ('b' | c) & d`, `(1,"5"]`, "[2024-02-29,infinity)", "[1,-2.5e3]", "(1,2)", "[(1,2),(3,4)]"} {
+		`'a b':1A,2 c`, `!a:*B <2> ('b' | c) & d`, `(1,"5"]`, "[2024-02-29,infinity)"} {
 		f.Add(text)
 	}
 	f.Fuzz(func(t *testing.T, text string) {

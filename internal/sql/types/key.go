@@ -108,12 +108,10 @@ func (t *Type) appendAscendingKey(key []byte, d Datum, isSortKey bool) []byte {
 		return appendNetworkKey(key, d.GetNetwork())
 	case FamilyBPChar:
 		return appendTextKey(key, TrimPadding(d.GetText()))
-	case FamilyBytea, FamilyPoint, FamilyCube:
+	case FamilyBytea:
 		return appendBytesKey(key, d.GetText())
 	case FamilyTSVector, FamilyTSQuery:
 		return appendBytesKey(key, t.getTextSearchKey(d))
-	case FamilyDenseVector, FamilyHalfVector:
-		return t.appendDenseVectorKey(key, d)
 	case FamilyRange:
 		return t.appendRangeKey(key, t.GetRange(d))
 	case FamilyCIText:

@@ -80,7 +80,7 @@ func (t *Type) FormatName() string {
 	case t.Is(Bit) && t.Typmod < 0:
 		return `"bit"` // Without quotes, it would mean bit(1).
 	case t.hasTimePrecision():
-		return strings.Replace(t.sqlName, " ", t.FormatModifier()+" ", 1)
+		return strings.Replace(t.sqlName, " ", t.formatModifier()+" ", 1)
 	}
-	return t.String() + t.FormatModifier()
+	return t.String() + t.formatModifier()
 }

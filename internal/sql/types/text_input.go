@@ -71,12 +71,6 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 		return t.parseNetwork(text)
 	case FamilyTSVector, FamilyTSQuery:
 		return t.parseTextSearch(text)
-	case FamilyDenseVector, FamilyHalfVector:
-		return t.parseDenseVector(text)
-	case FamilyPoint:
-		return parsePoint(text)
-	case FamilyCube:
-		return t.parseCube(text)
 	case FamilyRange:
 		return t.parseRange(settings, text)
 	case FamilyEnum:
@@ -190,8 +184,8 @@ func (t *Type) parseOID(settings *Settings, text string) (Datum, error) {
 
 func (t *Type) parseFloat(text string) (Datum, error) {
 	trimmed := strings.Trim(text, whitespace)
-	value, err := parseCFloat(trimmed, 8*int(t.Length))
-	if errors.Is(err, strconv.ErrSyntax) {
+	value, err := strconv.ParseFloat(trimmed, 8*int(t.Length))
+	if errors.Is(err, strconv.ErrSyntax) || strings.Contains(trimmed, "_") {
 		return Null, t.newInputError(text)
 	}
 	if value == 0 {

@@ -67,13 +67,6 @@ func (t *Type) AppendText(settings *Settings, output []byte, d Datum) []byte {
 		return d.GetTSVector().AppendText(output)
 	case FamilyTSQuery:
 		return d.GetTSQuery().AppendText(output)
-	case FamilyDenseVector, FamilyHalfVector:
-		return t.appendDenseVector(settings, output, d)
-	case FamilyPoint:
-		x, y := d.GetPoint()
-		return appendCoordinates(settings, output, ",", x, y)
-	case FamilyCube:
-		return appendCube(settings, output, d.GetCube())
 	case FamilyRange:
 		return t.appendRange(settings, output, t.GetRange(d))
 	case FamilyArray:

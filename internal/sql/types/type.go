@@ -20,7 +20,6 @@ const (
 	CategoryComposite Category = 'C'
 	CategoryDateTime  Category = 'D'
 	CategoryEnum      Category = 'E'
-	CategoryGeometric Category = 'G'
 	CategoryNetwork   Category = 'I'
 	CategoryNumeric   Category = 'N'
 	CategoryPseudo    Category = 'P'
@@ -67,10 +66,6 @@ const (
 	FamilyEnum
 	FamilyArray
 	FamilyRecord
-	FamilyDenseVector // vector.
-	FamilyHalfVector
-	FamilyPoint
-	FamilyCube // cube, earth.
 )
 
 // NoTypmod is the Typmod of a type without a modifier.
@@ -90,8 +85,6 @@ type Type struct {
 	Subtype   *Type       // Set for FamilyRange.
 	Labels    []EnumLabel // Set for FamilyEnum, in ascending SortOrder.
 	Fields    []Field     // Set for FamilyRecord, except for the pseudo-type AnyRecord.
-
-	ExtensionOID OID // Set if an extension defines the type. Its array type has none.
 
 	Domain *Domain // Set if the type is a domain.
 	// ContainsDomain is set for a domain, and for an array or row type that has one at any depth.
@@ -206,7 +199,7 @@ func (t *Type) StripIntervalModifier() *Type {
 // IsComparable reports whether t has equality and an ordering, as GROUP BY, ORDER BY and indexes require.
 func (t *Type) IsComparable() bool {
 	switch t.Family {
-	case FamilyJSON, FamilyJSONPath, FamilyPseudo, FamilyPoint, FamilyCube:
+	case FamilyJSON, FamilyJSONPath, FamilyPseudo:
 		return false
 	case FamilyArray:
 		return t.Element.IsComparable()

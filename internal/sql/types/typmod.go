@@ -83,12 +83,10 @@ func (t *Type) encodeModifiers(modifiers []int32) (int32, error) {
 		return encodeNumericModifiers(modifiers)
 	case t.Is(Interval):
 		return encodeIntervalModifiers(modifiers)
-	case !t.hasCharacterLength() && !t.hasTimePrecision() && t.Family != FamilyBitString && !t.IsDenseVector():
+	case !t.hasCharacterLength() && !t.hasTimePrecision() && t.Family != FamilyBitString:
 		return 0, sqlstate.Errorf(sqlstate.SyntaxError, `type modifier is not allowed for type "%s"`, t.Name)
 	case len(modifiers) > 1:
 		return 0, newModifierError("invalid type modifier")
-	case t.IsDenseVector():
-		return t.encodeVectorModifier(first)
 	case t.hasTimePrecision() && first < 0:
 		return 0, newModifierError("%s(%d) precision must not be negative", strings.ToUpper(t.Name), first)
 	case t.hasTimePrecision():
@@ -139,8 +137,8 @@ func encodeIntervalModifiers(modifiers []int32) (int32, error) {
 	return mask<<16 | intervalFullPrecision, nil
 }
 
-// FormatModifier returns what format_type prints for t's modifier.
-func (t *Type) FormatModifier() string {
+// formatModifier returns what format_type prints for t's modifier.
+func (t *Type) formatModifier() string {
 	switch precision := t.Typmod & intervalFullPrecision; {
 	case t.Typmod < 0:
 		return ""
@@ -176,10 +174,6 @@ func (t *Type) ApplyTypmod(d Datum, explicit bool) (Datum, error) {
 		return t.fitLength(d.GetText(), explicit)
 	case FamilyBitString:
 		return t.fitBitString(d.GetText(), explicit)
-	case FamilyDenseVector, FamilyHalfVector:
-		if count := t.CountVectorElements(d); count != int(t.Typmod) {
-			return Null, NewDimensionCountError(int(t.Typmod), count)
-		}
 	case FamilyNumeric:
 		value, err := d.GetNumeric().Fit(t.GetNumericModifiers())
 		return NewNumeric(value), err

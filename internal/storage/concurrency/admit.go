@@ -69,9 +69,9 @@ func (a *attempt) isBehindMigrationLocked() bool {
 func (a *attempt) waitsForAccess() bool {
 	switch body := a.request.Body.(type) {
 	case *message.Read:
-		return body.WaitsForAccess || a.hasLostReadLocks
+		return body.WaitsForAccess || a.isDeclined
 	case *message.Acquire:
-		return body.AddsWriteLocks && a.hasLostReadLocks
+		return body.AddsWriteLocks && a.isDeclined
 	default:
 		return false
 	}
@@ -105,7 +105,7 @@ func (a *attempt) checkSchemaVersion() error {
 		return message.StatusSchemaChanged
 	}
 	// A catalog that is newer than the snapshot would find the indexes that were built since then empty.
-	if a.request.Snapshot != 0 && a.request.Snapshot < a.request.SchemaVersion && (a.request.IsPlainRead() || a.hasLostReadLocks) && len(a.footprint.reads) > 0 {
+	if a.request.Snapshot != 0 && a.request.Snapshot < a.request.SchemaVersion && (a.request.IsPlainRead() || a.isDeclined) && len(a.footprint.reads) > 0 {
 		return message.StatusConflict
 	}
 	return nil

@@ -19,22 +19,16 @@ const (
 	maxQueuedUploadSize = 4 << 20
 	// maxExportRate is the bytes per second at which the changes of one database are assumed to be read and compressed.
 	maxExportRate = 32 << 20
-	// maxVisitedBacklogCount bounds the work per upload under the mutex of the node, which every commit with a new part takes.
-	maxVisitedBacklogCount = 1024
 	// backlogSweepInterval is the minimum time between two visits of all backlogs of a node.
 	backlogSweepInterval = time.Second
 )
 
 // backupBacklog describes the changes of a database that the backup lacks. Times are Unix microseconds.
 type backupBacklog struct {
-	// parts measures the changes that this view has logged, from firstVersion on, and the inherited ones. size is their sum.
+	// parts measures the changes that this view has logged, from firstVersion on, and an inherited excess. size is their sum.
 	parts        []backlogPart
 	size         int
 	firstVersion kv.Version
-	// inheritedVersion is an upper bound on the versions of the changes that were pending when this view was loaded.
-	inheritedVersion kv.Version
-	// heldSize is the end of the backlog in which no commit is acknowledged, in bytes.
-	heldSize int
 	// stagedVersion is that of the last staged commit, whose export awaits the resolution of its intents.
 	stagedVersion kv.Version
 	// neighborSize and smallNeighborSize are the last results of nodeBacklog.updateSize.
@@ -71,6 +65,13 @@ func (b *backupBacklog) addChange(version kv.Version, size int) bool {
 	return startsPart
 }
 
+func (b *backupBacklog) inheritExcess(excess backupExcess) {
+	b.backupExcess = excess
+	if excess.excessVersion != 0 {
+		b.addChange(excess.excessVersion, excess.excessSize)
+	}
+}
+
 // addToBacklogLocked follows the logging of change, and returns its size.
 func (a *attempt) addToBacklogLocked(pending *proposal, change *message.Change) (size int) {
 	backlog := &a.view.backlog
@@ -93,8 +94,7 @@ func (a *attempt) addToBacklogLocked(pending *proposal, change *message.Change) 
 	}
 	size -= pending.omittedSize
 	if backlog.addChange(change.Version, size) || backlog.size > roundUpSize(backlog.size-size) {
-		a.view.updateNodeBacklogLocked(a.now)
-		a.storeBacklogLocked(pending)
+		a.updateNodeBacklogLocked()
 	}
 	return size
 }
@@ -132,14 +132,10 @@ func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
 		}
 		return part.lastVersion <= resolvedVersion
 	})
-	backlog.heldSize = min(backlog.heldSize, backlog.size)
-	if backlog.inheritedVersion <= resolvedVersion {
-		backlog.inheritedVersion = 0
-	}
 	if backlog.excessVersion <= resolvedVersion {
 		backlog.backupExcess = backupExcess{}
 	}
-	a.view.updateNodeBacklogLocked(a.now)
+	a.updateNodeBacklogLocked()
 	a.granted = backlog.waiters.drainInto(a.granted)
 }
 
@@ -150,67 +146,9 @@ func (a *attempt) estimateUploadDurationLocked(size int) time.Duration {
 	return time.Duration(seconds * float64(time.Second))
 }
 
-func (v *view) updateNodeBacklogLocked(now time.Duration) {
-	backlog := &v.backlog
-	reported := databaseBacklog{leader: v.leader, size: backlog.size, heldSize: backlog.heldSize, isInherited: backlog.inheritedVersion != 0, updateTime: now}
-	if len(backlog.parts) > 0 {
-		reported.firstVersion = backlog.parts[0].lastVersion
-	}
-	backlog.neighborSize, backlog.smallNeighborSize = v.leader.server.backlog.updateSize(v.tenant.prefix, reported)
-}
-
-func (a *attempt) setHeldSizeLocked(heldSize int) {
-	if a.view.backlog.heldSize != heldSize {
-		a.view.backlog.heldSize = heldSize
-		a.view.updateNodeBacklogLocked(a.now)
-	}
-}
-
-// IsBacklogHeld reports whether the database with prefix has a backlog in which no commit is acknowledged.
-func (s *Server) IsBacklogHeld(prefix []byte) bool {
-	s.backlog.mutex.Lock()
-	defer s.backlog.mutex.Unlock()
-	return s.backlog.getLocked(prefix).isHeld()
-}
-
-// MustDeferUpload reports whether IsBacklogHeld is true for prefix, while older or inherited backlogs have over
-// maxSize acknowledged bytes. Their forecasts did not count this one. A backlog that is older than maxBackupLag defers no upload.
-func (s *Server) MustDeferUpload(prefix []byte, maxSize int) bool {
-	n, now := &s.backlog, s.history.Now()
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	own := n.getLocked(prefix)
-	return own.isHeld() && n.exceedsPriorSizeLocked(own.firstVersion, now, maxSize)
-}
-
-// MustCancelUpload is MustDeferUpload for an upload that started while IsBacklogHeld was true, and whose leadership may have ended.
-// It counts only inherited backlogs, which can arrive at any time.
-func (s *Server) MustCancelUpload(prefix []byte, maxSize int) bool {
-	n, now := &s.backlog, s.history.Now()
-	n.mutex.Lock()
-	defer n.mutex.Unlock()
-	own := n.getLocked(prefix)
-	return own.heldSize >= own.size && n.exceedsPriorSizeLocked(0, now, maxSize)
-}
-
-// exceedsPriorSizeLocked reports whether the recent backlogs that are inherited or older than version have over maxSize acknowledged bytes.
-// It extrapolates from a sample of maxVisitedBacklogCount entries per map, whose iteration starts at a random one.
-func (n *nodeBacklog) exceedsPriorSizeLocked(version, now kv.Version, maxSize int) bool {
-	for _, backlogs := range []map[string]databaseBacklog{n.byPrefix, n.singlePartByPrefix} {
-		remainingCount, weight := maxVisitedBacklogCount, (len(backlogs)+maxVisitedBacklogCount-1)/maxVisitedBacklogCount
-		for _, neighbor := range backlogs {
-			if remainingCount--; remainingCount < 0 {
-				break
-			}
-			isRecent := neighbor.firstVersion+kv.Version(maxBackupLag.Microseconds()) > now
-			if isRecent && (neighbor.isInherited || neighbor.firstVersion < version) && !neighbor.leader.isStopped.Load() {
-				if maxSize -= weight * (neighbor.size - neighbor.heldSize); maxSize < 0 {
-					return true
-				}
-			}
-		}
-	}
-	return false
+func (a *attempt) updateNodeBacklogLocked() {
+	backlog := &a.view.backlog
+	backlog.neighborSize, backlog.smallNeighborSize = a.server.backlog.updateSize(a.tenant.prefix, databaseBacklog{leader: a.view.leader, size: backlog.size, updateTime: a.now})
 }
 
 // nodeBacklog holds the backlogs that compete for a node's link to the store.
@@ -224,26 +162,16 @@ type nodeBacklog struct {
 }
 
 type databaseBacklog struct {
-	leader         *leader
-	size, heldSize int
-	// firstVersion is in the oldest part.
-	firstVersion kv.Version
-	// isInherited is set if another leadership has forecast a part of the upload.
-	isInherited bool
-	updateTime  time.Duration
-}
-
-func (b databaseBacklog) isHeld() bool { return b.size > 0 && b.heldSize >= b.size }
-
-func (n *nodeBacklog) getLocked(prefix []byte) databaseBacklog {
-	return cmp.Or(n.byPrefix[string(prefix)], n.singlePartByPrefix[string(prefix)])
+	leader     *leader
+	size       int
+	updateTime time.Duration
 }
 
 // roundUpSize returns an upper bound of size that changes only when size doubles, so that few commits report to the node.
 func roundUpSize(size int) int { return 1<<bits.Len(uint(size)) - 1 }
 
 // updateSize sets the backlog of one database, and returns the bytes of the others that the link carries until that is uploaded.
-// smallNeighborSize counts only the backlogs up to maxQueuedUploadSize. Both omit singlePartSize.
+// smallNeighborSize counts only the backlogs up to maxSmallBacklogSize. Both omit singlePartSize.
 func (n *nodeBacklog) updateSize(prefix []byte, backlog databaseBacklog) (neighborSize, smallNeighborSize int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
@@ -255,31 +183,22 @@ func (n *nodeBacklog) updateSize(prefix []byte, backlog databaseBacklog) (neighb
 	if backlog.size == 0 {
 		return 0, 0
 	} else if backlog.size <= backlogPartSize {
-		isHeld := backlog.isHeld()
 		backlog.size = min(roundUpSize(backlog.size), backlogPartSize)
-		if isHeld {
-			backlog.heldSize = backlog.size
-		}
 		n.singlePartByPrefix[string(prefix)] = backlog
 		n.singlePartSize.Add(int64(backlog.size))
 		return 0, 0
 	}
-	var sharingCount, maxSharingSize int
 	for neighborPrefix, neighbor := range n.byPrefix {
-		acknowledgedSize := neighbor.size - neighbor.heldSize
 		if neighbor.leader.isStopped.Load() {
 			n.removeLocked(neighborPrefix)
 			continue
-		} else if neighbor.size <= maxQueuedUploadSize {
+		} else if neighbor.size <= maxSmallBacklogSize {
 			smallNeighborSize += neighbor.size
-		} else if acknowledgedSize > maxQueuedUploadSize && backlog.size > maxQueuedUploadSize {
-			sharingCount, maxSharingSize = sharingCount+1, max(maxSharingSize, acknowledgedSize)
 		}
 		neighborSize += min(neighbor.size, max(backlog.size, maxQueuedUploadSize))
 	}
 	n.byPrefix[string(prefix)] = backlog
-	// The largest acknowledged upload must also finish in time with its reduced share of the link.
-	return max(neighborSize, sharingCount*maxSharingSize), smallNeighborSize
+	return neighborSize, smallNeighborSize
 }
 
 func (n *nodeBacklog) removeLocked(prefix string) {

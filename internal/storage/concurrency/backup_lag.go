@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 // The backup has one backpressure rule: while a database's backlog is expected to reach the store late, none of its commits
@@ -122,14 +121,6 @@ func (a *attempt) holdAcknowledgmentLocked(pending *proposal, version kv.Version
 	}
 	backlog, forecast := &a.view.backlog, a.forecastBackupLocked(size)
 	a.response.NeedsUpload = forecast.isLate
-	if forecast.isLate {
-		a.setHeldSizeLocked(backlog.heldSize + size)
-	} else {
-		a.setHeldSizeLocked(0)
-	}
-	if backlog.heldSize != a.view.usage.backlog.heldSize {
-		a.storeBacklogLocked(pending)
-	}
 	if forecast.isLate && backlog.excessVersion == 0 && backlog.size > backlogPartSize {
 		backlog.backupExcess, pending.storesUsage = backupExcess{excessVersion: version, excessSize: backlog.size}, true
 	}
@@ -150,13 +141,7 @@ func (a *attempt) repeatAcknowledgmentHold() {
 func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
 	return a.withLock(func() error {
 		pendingVersion, forecast := a.view.backup.PendingVersion, a.forecastBackupLocked(unknownCommitSize)
-		if pendingVersion == 0 || pendingVersion > await.Version {
-			return nil
-		} else if !forecast.isLate {
-			a.setHeldSizeLocked(0)
-			if a.view.usage.backlog.heldSize > 0 && !a.view.isDeleting {
-				a.view.proposeUsageLocked(a.now, func(replica.Outcome) {})
-			}
+		if pendingVersion == 0 || pendingVersion > await.Version || !forecast.isLate {
 			return nil
 		}
 		forecast.isUrgent = true
@@ -174,7 +159,7 @@ func (a *attempt) waitForUploadLocked(forecast backupForecast) error {
 	}
 	// The wait does not count toward lock_timeout.
 	a.getDetails().IsAwaitingAdmission = true
-	home.updateNodeBacklogLocked(a.now)
+	a.updateNodeBacklogLocked()
 	a.granted = home.expireRegistrationsLocked(a.now, a.granted)
 	if undecided := home.findFirstUndecidedLocked(); undecided != nil && (home.backup.PendingVersion == 0 || undecided.version <= home.backup.PendingVersion) {
 		return a.waitLocked(&undecided.waiters, message.WaitTimeout/2)

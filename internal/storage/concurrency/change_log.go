@@ -113,18 +113,12 @@ func (v *view) reportChangeWhenApplied(pending *proposal, pendingTime int64) {
 
 // setBackupStateLocked makes pending store state, free of charge.
 func (a *attempt) setBackupStateLocked(pending *proposal, state message.BackupState) {
-	if state != a.view.backup {
-		a.storeUsageWithoutChargeLocked(pending)
-	}
-	a.view.backup = state
-}
-
-func (a *attempt) storeUsageWithoutChargeLocked(pending *proposal) {
-	if pending.usageDelta == 0 && !pending.storesUsage {
+	if state != a.view.backup && pending.usageDelta == 0 && !pending.storesUsage {
 		a.view.chargeLocked(0, a.now)
 		pending.storesUsage = true
 		a.writer.Cost -= admission.WrittenKeyCost
 	}
+	a.view.backup = state
 }
 
 func (a *attempt) logEmptyChange(*message.LogEmptyChange) error {

@@ -133,7 +133,7 @@ func (a *attempt) commit(commit *message.Commit) error {
 	}
 	sizeDelta := a.getSizeDelta(commit.Mutations)
 	deltas, omittedSize := a.makeLoggedDeltas(commit.Mutations)
-	commit.WrittenSize = commit.GetNotificationSize() - int64(omittedSize)
+	commit.WrittenSize = -int64(omittedSize)
 	for index := range commit.Mutations {
 		commit.WrittenSize += commit.Mutations[index].GetWrittenSize()
 	}
@@ -217,7 +217,6 @@ func (a *attempt) writeDecisionLocked(pending *proposal, decision *message.Decis
 	} else {
 		a.writer.SetOutcome(a.tenant.prefix, request.CommitID, version, true)
 	}
-	a.logNotificationsLocked(pending, decision.Notifications, version)
 	a.addWriteVolumeLocked(decision.WrittenSize)
 	pending.decision, pending.forwardedCommits = decision, decision.ForwardedCommits
 	for _, forwardedCommit := range decision.ForwardedCommits {

@@ -98,8 +98,6 @@ func init() {
 		message.TypeMarkBackupGap:    newHandler((*attempt).markBackupGap, isWrite),
 		message.TypeAwaitBackup:      newHandler((*attempt).awaitBackup, skipsConfirm),
 
-		message.TypeReadNotifications: newHandler((*attempt).readNotifications, 0),
-
 		message.TypeReadStream: newHandler((*attempt).readStream, skipsConfirm|isBulk),
 	}
 }

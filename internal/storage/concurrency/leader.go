@@ -35,7 +35,6 @@ type leader struct {
 	gapVersion atomic.Uint64
 	// isSearchScheduled is set while a search for tasks is pending, for each searchKind.
 	isSearchScheduled [searchKindCount]atomic.Bool
-	polledViews       polledViewSet
 
 	// mutex makes the order of versions the order of proposals. It is taken after a tenant's mutex.
 	mutex sync.Mutex

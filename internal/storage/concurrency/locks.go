@@ -67,12 +67,12 @@ func (a *attempt) enterLocksLocked() error {
 	switch {
 	case owner != nil && owner.IsTerminated() && a.request.GetType() != message.TypeUnlock:
 		return message.StatusTerminated
-	case locker == nil || a.lockOwner != nil || a.hasLostReadLocks:
+	case locker == nil || a.lockOwner != nil || a.isDeclined:
 		return nil
 	case owner == nil && a.tenant.locks.IsFinished(a.request.TxnID):
 		return message.StatusLocksLost
 	case locker.Token != 0 && owner == nil && locker.IsOptional:
-		a.hasLostReadLocks = true
+		a.isDeclined = true
 		return nil
 	case locker.Token != 0 && locker.Token != owner.GetToken():
 		return message.StatusLocksLost
@@ -104,7 +104,7 @@ func (a *attempt) checkOwnerLocked() error {
 	case owner == a.lockOwner && owner.Waiter.(*lockWaiter).current == a.operation:
 		return nil
 	case owner == nil && a.request.Locker != nil && a.request.Locker.IsOptional:
-		a.hasLostReadLocks = true
+		a.isDeclined = true
 		return errRepeat
 	default:
 		// The coordinator, if it still waits for this request, sends it again and then learns the cause.
@@ -135,7 +135,7 @@ func (a *attempt) acquireLocked(locks []message.Lock) error {
 	outcome := a.tenant.locks.Acquire(a.lockOwner, locks, a.now)
 	switch a.finishLockWorkLocked(len(locks)); outcome {
 	case locktable.Declined:
-		a.hasLostReadLocks = true
+		a.isDeclined = true
 		return errRepeat
 	case locktable.Waiting:
 		return a.waitForGrantLocked()
@@ -220,7 +220,7 @@ func (a *attempt) acquireListedLocked(implied []message.Lock) error {
 }
 
 // hasLocker reports whether the request takes locks.
-func (a *attempt) hasLocker() bool { return a.lockOwner != nil && !a.hasLostReadLocks }
+func (a *attempt) hasLocker() bool { return a.lockOwner != nil && !a.isDeclined }
 
 // acquire serves message.Acquire.
 func (a *attempt) acquire(body *message.Acquire) error {

@@ -2,7 +2,6 @@ package concurrency
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -40,8 +39,7 @@ type operation struct {
 	responder  kv.Responder
 	request    message.Request
 	footprint  footprint
-	// firstAttemptAt is zero until the operation has left the queues of its node.
-	arrivedAt, firstAttemptAt time.Duration
+	arrivedAt  time.Duration
 	// memorySize counts in requestMemory, and replySize in replyMemory.
 	memorySize, replySize int64
 	// existences is nil, or has the result of readConditionKeys for each mutation.
@@ -59,8 +57,8 @@ type operation struct {
 	// lockOwner is set once the operation has entered the lock table, whose token for it was lockToken.
 	lockOwner *locktable.Owner
 	lockToken uint64
-	// hasLostReadLocks is set once the lock table has ended the transaction's optional locks.
-	hasLostReadLocks bool
+	// isDeclined is set once the lock table has ended the transaction's optional locks.
+	isDeclined bool
 	// awaitsRequiredKeys is set once a message.CheckConditions has found a key that is only proposed.
 	awaitsRequiredKeys bool
 }
@@ -240,7 +238,6 @@ func (a *attempt) attach() (err error) {
 		return errNotLeader
 	}
 	a.now = a.server.config.Clock.Now()
-	a.firstAttemptAt = cmp.Or(a.firstAttemptAt, a.now)
 	a.isHome = len(a.clusterKey) == len(a.tenant.prefix)
 	a.tenant.mutex.Lock()
 	defer a.tenant.mutex.Unlock()

@@ -123,8 +123,7 @@ func (o *operation) EndGateWait(isShed bool) {
 }
 
 // hasQueuedTooLong reports whether a request that is not admitted yet should be shed. Each database has its own queues,
-// and the scheduler serves the least served first, so only one that asks for more than its share gets here. A later wait,
-// as for a handover or a change of the header, is no overload.
+// and the scheduler serves the least served first, so only one that asks for more than its share gets here.
 func (a *attempt) hasQueuedTooLong() bool {
-	return a.request.Stage == admission.StageNew && a.firstAttemptAt-a.arrivedAt > maxQueueTime && a.tenant.referenceCount.Load() > minBacklogCount
+	return a.request.Stage == admission.StageNew && a.now-a.arrivedAt > maxQueueTime && a.tenant.referenceCount.Load() > minBacklogCount
 }

@@ -61,8 +61,6 @@ type proposal struct {
 	tasks []message.Task
 	// storesUsage is set if the command stores the usage record although the size is unchanged.
 	storesUsage bool
-	// notificationSerial is zero, or that of the last record that the command adds to the notification log.
-	notificationSerial uint64
 	// taskKey is set if the command advances that task.
 	taskKey []byte
 	// decision is that of a commit. isLogged is set if the change log gets a command without one, and without a header.
@@ -314,7 +312,6 @@ func (p *proposal) updateView(isApplied bool) (granted []*operation) {
 			granted = appendWoken(granted, locks.TakeWoken())
 		}
 		current.publishLocked(p)
-		granted = current.publishNotificationsLocked(p, granted)
 		current.leader.markApplied(p.version)
 		if p.onAppliedLocked != nil {
 			granted = p.onAppliedLocked(granted)

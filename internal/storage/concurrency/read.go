@@ -15,7 +15,8 @@ import (
 const (
 	// maxInlineCost is the reading that a request may do on the connection's goroutine.
 	maxInlineCost = admission.ReadRequestCost + admission.Cost(120*time.Microsecond)
-	maxReplyCost  = admission.MaxReplyCost
+	// maxReplyCost is the reading per reply. It includes a cost per byte, so it also bounds the reply's size.
+	maxReplyCost = admission.Cost(750 * time.Microsecond)
 )
 
 // read serves plain reads, which never wait for a one-phase commit: its version is above every snapshot.

@@ -233,7 +233,6 @@ func (s *Server) StopLeadership(leadership replica.Leadership) {
 	index, isFound := slices.BinarySearchFunc(s.leaders, leadership.GetDescriptor().Span.Start, compareLeaderStart)
 	if isFound && s.leaders[index].leadership == leadership {
 		s.leaders[index].isStopped.Store(true)
-		s.leaders[index].redirectNotificationReaders()
 		s.leaders = slices.Delete(s.leaders, index, index+1)
 	}
 }

@@ -172,9 +172,6 @@ func (s *Server) scheduleSearch(rangeLeader *leader, kind searchKind, delay time
 	s.config.Clock.AfterFunc(delay, func() {
 		s.config.Scheduler.Submit(&s.backgroundShare, func() {
 			isScheduled.Store(false)
-			if kind == searchAtStart {
-				s.loadInheritedBacklogs(rangeLeader)
-			}
 			s.useEngine(func() {
 				if err := s.findTasks(rangeLeader); err != nil {
 					s.config.Logger.Error("cannot read background tasks", "range_id", rangeLeader.rangeID, "error", err)

@@ -30,9 +30,6 @@ type usageRecord struct {
 	// storedAt is the version clock when limiter and volume were current.
 	storedAt kv.Version
 	excess   backupExcess
-	backlog  storedBacklog
-	// notificationSerial is that of the last record of the notification log.
-	notificationSerial uint64
 	// lowDiskWrites is not stored.
 	lowDiskWrites lowDiskWrites
 }
@@ -67,12 +64,6 @@ func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 		limiter := &record.limiter
 		limiter.ExpensiveDeficit, limiter.ExcessCost, limiter.WindowAge = admission.Cost(decoder.ReadInt()), admission.Cost(decoder.ReadInt()), time.Duration(decoder.ReadInt())
 	}
-	if decoder.HasMore() {
-		record.backlog = storedBacklog{size: int(decoder.ReadInt()), heldSize: int(decoder.ReadInt())}
-	}
-	if decoder.HasMore() {
-		record.notificationSerial = decoder.ReadUint()
-	}
 	return record, backup, decoder.Err()
 }
 
@@ -85,18 +76,10 @@ func (r *usageRecord) encode(backup *message.BackupState) []byte {
 	value = stored.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize))
 	isTrusted := backup.ReplayCost < message.UntrustedReplayCost
 	hasAutoscaled := r.limiter != admission.LimiterState{Deficit: r.limiter.Deficit}
-	// The optional fields are positional, so each requires those before it.
-	hasBacklog := r.backlog.size > 0 || r.notificationSerial != 0
-	if r.excess.excessVersion != 0 || hasAutoscaled || hasBacklog {
+	if r.excess.excessVersion != 0 || hasAutoscaled {
 		value = codec.AppendInt(codec.AppendUint(codec.AppendBool(value, isTrusted), r.excess.excessVersion), int64(r.excess.excessSize))
-		if hasAutoscaled || hasBacklog {
+		if hasAutoscaled {
 			value = codec.AppendInt(codec.AppendInt(codec.AppendInt(value, int64(r.limiter.ExpensiveDeficit)), int64(r.limiter.ExcessCost)), int64(r.limiter.WindowAge))
-		}
-		if hasBacklog {
-			value = codec.AppendInt(codec.AppendInt(value, int64(r.backlog.size)), int64(r.backlog.heldSize))
-		}
-		if r.notificationSerial != 0 {
-			value = codec.AppendUint(value, r.notificationSerial)
 		}
 		return value
 	} else if backup.StoreID == 0 || !isTrusted {
@@ -115,7 +98,7 @@ func (v *view) getUsageLocked() kv.Usage {
 // takeUsageLocked returns the stored key and value of the current usage, which the caller proposes.
 func (v *view) takeUsageLocked() kv.Pair {
 	v.usage.Usage, v.usage.limiter, v.usage.storedAt = v.getUsageLocked(), v.tenant.bucket.GetState(), v.leader.server.history.Now()
-	v.tenant.unstoredUsage, v.usage.excess, v.usage.backlog = kv.Usage{}, v.backlog.backupExcess, v.getStoredBacklogLocked()
+	v.tenant.unstoredUsage, v.usage.excess = kv.Usage{}, v.backlog.backupExcess
 	if volume := &v.usage.volume; volume.Size >= volumeUnitSize {
 		volume.Add(v.tenant.bucketBudget, 0, v.leader.server.config.Clock.Now())
 	}
@@ -172,16 +155,12 @@ func (t *tenant) storeUsage(now time.Duration, done func(replica.Outcome)) bool 
 	if home == nil || home.isDeleting || t.unstoredUsage == (kv.Usage{}) {
 		return false
 	}
-	home.proposeUsageLocked(now, done)
+	home.chargeLocked(0, now)
+	usage := home.takeUsageLocked()
+	home.leader.mutex.Lock()
+	defer home.leader.mutex.Unlock()
+	home.leader.proposeLocked(&replica.Command{Summary: usage}, 0, done)
 	return true
-}
-
-func (v *view) proposeUsageLocked(now time.Duration, done func(replica.Outcome)) {
-	v.chargeLocked(0, now)
-	usage := v.takeUsageLocked()
-	v.leader.mutex.Lock()
-	defer v.leader.mutex.Unlock()
-	v.leader.proposeLocked(&replica.Command{Summary: usage}, 0, done)
 }
 
 // findHomeLocked returns the view of an existing database's home range, if this node leads it.

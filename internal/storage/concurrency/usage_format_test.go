@@ -22,20 +22,12 @@ func TestUsageOfFormat2KeepsItsEncodingUntilABaseImage(t *testing.T) {
 	require.Equal(t, format2, record.encode(&backup))
 }
 
-func TestUsageKeepsItsBacklogInEveryBackupState(t *testing.T) {
-	expected := usageRecord{excess: backupExcess{excessVersion: 5, excessSize: 6}, backlog: storedBacklog{size: 8, heldSize: 7}}
+func TestUsageKeepsItsExcessInEveryBackupState(t *testing.T) {
+	expected := usageRecord{excess: backupExcess{excessVersion: 5, excessSize: 6}}
 	for _, expectedBackup := range []message.BackupState{{PendingVersion: 4}, {StoreID: 1}, {StoreID: 1, ReplayCost: message.UntrustedReplayCost}} {
 		record, backup, err := decodeUsage(expected.encode(&expectedBackup))
 		require.NoError(t, err)
 		require.Equal(t, expected, record)
 		require.Equal(t, expectedBackup, backup)
-	}
-}
-
-func TestUsageKeepsItsNotificationSerial(t *testing.T) {
-	for _, expected := range []usageRecord{{notificationSerial: 9}, {notificationSerial: 9, backlog: storedBacklog{size: 8, heldSize: 7}}} {
-		record, _, err := decodeUsage(expected.encode(&message.BackupState{}))
-		require.NoError(t, err)
-		require.Equal(t, expected, record)
 	}
 }

@@ -47,8 +47,7 @@ type view struct {
 	// stateToken answers message.BeginExport. Every proposal resets it to zero.
 	stateToken uint64
 	// stream is nil unless a query node follows the database's changes.
-	stream        *changeStream
-	notifications notificationLog
+	stream *changeStream
 	// usage includes the proposed commands.
 	usage usageRecord
 	// backup includes the proposed commands too. loggedAt is an upper bound on the versions of the change log.
@@ -118,8 +117,7 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 		return nil, err
 	}
 	loaded.durableUsage = loaded.usage.Usage
-	loaded.notifications.appliedSerial = loaded.usage.notificationSerial
-	loaded.inheritBacklogLocked(now)
+	loaded.backlog.inheritExcess(loaded.usage.excess)
 	loaded.restoreBucketLocked(now)
 	return loaded, nil
 }

@@ -25,12 +25,14 @@ func (noChanges) AppendEpochsAfter(epochs []uint32, _ kv.Version) ([]uint32, err
 
 func (noChanges) GetIntents() Intents { return Intents{} }
 
-// GetDeferredCost returns what Close adds to Cost.
-func (r *Reader) GetDeferredCost() admission.Cost { return r.deferredCost }
-
-func (r *Reader) getFromCopy(key []byte) []byte {
+// getFromCopy has the price of a page's record if the key is one of many.
+func (r *Reader) getFromCopy(key []byte, isOneOfMany bool) []byte {
 	value := r.snapshotCopy.Get(key)
-	r.Cost += admission.SeekCost + admission.ReadByteCost*admission.Cost(len(value))
+	if isOneOfMany {
+		r.Cost += admission.CachedSeekCost
+	} else {
+		r.Cost += admission.SeekCost + admission.ReadByteCost*admission.Cost(len(value))
+	}
 	return value
 }
 

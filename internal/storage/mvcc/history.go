@@ -131,7 +131,7 @@ func (h *History) RaiseFloor(floor uint32) error {
 	batch := h.engine.NewBatch()
 	defer batch.Close()
 	err := batch.Set(floorKey, binary.BigEndian.AppendUint32(nil, floor), nil)
-	for _, kind := range []byte{keys.NotificationHistory, keys.ChangeHistory, keys.ChunkHistory, keys.LargeChunkHistory, keys.UpdateHistory, keys.DeleteHistory, keys.CommitHistory} {
+	for _, kind := range []byte{keys.ChangeHistory, keys.ChunkHistory, keys.LargeChunkHistory, keys.UpdateHistory, keys.DeleteHistory, keys.CommitHistory} {
 		start, end := keys.MakeHistorySpace(kind, 0), keys.MakeHistorySpace(kind, floor)
 		err = errors.Join(err, batch.DeleteRange(start[:], end[:], nil))
 	}

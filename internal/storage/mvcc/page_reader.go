@@ -129,24 +129,19 @@ func (r *Reader) getPageValue(source *page, index int, snapshot kv.Version) ([]b
 	return source.getValue(index), nil
 }
 
-func (r *Reader) chargeCachedSeek() {
-	r.Cost += admission.CachedSeekCost
-	if r.followedCount > 0 && r.followedCount < manyFollowedCount {
-		// The price of a short index scan must not depend on the cache.
-		r.deferredCost += admission.SeekCost - admission.CachedSeekCost
-	}
-}
-
 // getThroughPages is Get for one of many keys.
 func (r *Reader) getThroughPages(key []byte, options *ReadOptions) ([]byte, error) {
 	if r.snapshotCopy != nil {
-		r.chargeCachedSeek()
-		return r.snapshotCopy.Get(key), nil
+		return r.getFromCopy(key, r.followedCount == 0 || r.followedCount >= manyFollowedCount), nil
 	} else if err := r.CheckIntents(keys.Span{Start: key}); err != nil {
 		return nil, err
 	}
 	if found := options.Pages.findHolder(r.dataPrefix, key); found != nil {
-		r.chargeCachedSeek()
+		r.Cost += admission.CachedSeekCost
+		if r.followedCount > 0 && r.followedCount < manyFollowedCount {
+			// The price of a short index scan must not depend on the cache.
+			r.deferredCost += admission.SeekCost - admission.CachedSeekCost
+		}
 		if index := found.findKey(key); index >= 0 {
 			return r.getPageValue(found, index, options.Snapshot)
 		}

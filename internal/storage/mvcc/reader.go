@@ -233,7 +233,7 @@ func (r *Reader) ReleaseValue() { r.arena = r.arena[:r.recordStart] }
 // Get returns the value of key at snapshot, or nil.
 func (r *Reader) Get(key []byte, snapshot kv.Version) ([]byte, error) {
 	if r.snapshotCopy != nil {
-		return r.getFromCopy(key), nil
+		return r.getFromCopy(key, false), nil
 	}
 	record, err := r.ReadLatest(key)
 	if err != nil {

@@ -128,8 +128,8 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 		}
 		isNewReplica := !proposed.IsLeadership && !isRenewal
 		isFit := p.getHealth(p.localID) == healthAvailable || proposed.Reason == reasonLastResort && p.isOnlyDegraded(p.localID)
-		// A replica on an unverified disk never catches up, and its addition keeps the range from any other.
-		isFit = isFit && (proposed.IsLeadership || !c.node.Store.IsDiskUnverified())
+		// A replica on a withheld node never catches up, and its addition keeps the range from any other.
+		isFit = isFit && (proposed.IsLeadership || !c.node.Store.IsWithheld())
 		switch {
 		case !isFit || isNewReplica && (freeBytes < diskSpaceFactor*proposed.SizeBytes || c.replicaCount >= c.config.MaxNodeReplicas):
 			answer = offerUnfit

@@ -41,8 +41,8 @@ type Config struct {
 	// where that cannot happen. See journal/read-confirmation.md.
 	ReadLease time.Duration
 
-	// AwaitsObservers keeps a starting store out of replication until FinishObserverCheck.
-	AwaitsObservers bool
+	// AwaitsWitnesses keeps a starting store out of replication until FinishWitnessCheck.
+	AwaitsWitnesses bool
 	// AcceptsOldDisk spares a copied log the wait for its peers. A disk that is known to be old then
 	// takes part in no range but those that RecoverSpans rebuilds from it.
 	AcceptsOldDisk bool

@@ -49,21 +49,21 @@ func readDiskVersion(decoder *codec.Decoder) diskVersion {
 type bootRecords struct {
 	// boots is consecutive and ends with the current start. Each earlier one has the sequence at which it ended.
 	boots []diskVersion
-	// isVerified means that verifyDisk has succeeded, and isOld that an observer remembers a point that the disk lacks,
+	// isVerified means that verifyDisk has succeeded, and isOld that a witness remembers a point that the disk lacks,
 	// and no forced recovery has followed.
 	isVerified        bool
 	isOld             atomic.Bool
-	hasAskedObservers bool
+	hasAskedWitnesses bool
 	// isConfirmed means that the disk contains the last version that the backup store, or a node that has kept running, received from an earlier start.
 	isConfirmed bool
-	// latestEpoch is that of the disk's last recovery, and maxObservedEpoch the highest that an observer has remembered since the start.
-	latestEpoch, maxObservedEpoch uint64
+	// latestEpoch is that of the disk's last recovery, and maxWitnessedEpoch the highest that a witness has remembered since the start.
+	latestEpoch, maxWitnessedEpoch uint64
 	// hasRecovered means that latestEpoch comes from this start.
 	hasRecovered bool
 	// minEpoch is the lowest recovery epoch whose replicas serve, and whose disk versions are evidence. It is zero unless the disk has lost writes.
 	minEpoch atomic.Uint64
-	// isDiskUnverified means that the disk, and no longer the start, keeps the node out of service.
-	isDiskUnverified atomic.Bool
+	// isWithheld means that the disk, and no longer the start, keeps the node out of service.
+	isWithheld       atomic.Bool
 	hasHeardAllPeers atomic.Bool
 	// published is the disk version at the last tick of a verified node.
 	published atomic.Pointer[diskVersion]
@@ -178,7 +178,7 @@ func (s *Store) updateBootRecords() {
 	if records.isVerified = records.isVerified || s.verifyDisk(); !records.isVerified || records.isOld.Load() {
 		return
 	}
-	records.isDiskUnverified.Store(s.IsRecoveredOldDisk())
+	records.isWithheld.Store(s.IsRecoveredOldDisk())
 	if records.hasHeardAllPeers.Load() {
 		records.boots = records.boots[max(0, len(records.boots)-maxBootRecordCount):]
 	}

@@ -1,4 +1,4 @@
-// Package replica replicates a node's ranges with Raft. docs/internals/replication.md describes the protocol.
+// Package replica replicates a node's ranges with Raft. docs/replication.md describes the protocol.
 //
 // A Store is a state machine. One loop owns all replicas: it takes messages, proposals, ticks and completions from an
 // inbox, steps the Raft groups, sends one batch per peer, starts one log write, and applies one engine batch. Disk work

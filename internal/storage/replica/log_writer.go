@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -156,6 +157,15 @@ func (s *Store) saveCheckpoint() {
 		s.measureFreeSpace()
 		return save(sequence)
 	}, func() { writer.isCheckpointing = false })
+}
+
+// measureFreeSpace runs in the background. A filesystem that does not tell its usage counts as large.
+func (s *Store) measureFreeSpace() {
+	usage, err := s.config.Engine.FS.GetDiskUsage(s.config.Engine.Directory)
+	if err != nil {
+		usage.AvailBytes = math.MaxInt64
+	}
+	s.freeDiskBytes.Store(int64(min(usage.AvailBytes, math.MaxInt64)))
 }
 
 // compactLog runs the steps of raftlog.Compaction if the log is too large.

@@ -44,12 +44,12 @@ func (s *Store) IsSuspended(rangeID kv.RangeID) bool {
 }
 
 // chooseRecoveryEpoch returns the epoch of a replica that is recovered at wallTime, and the disk's minEpoch from then on. The time
-// puts the epoch above those of recoveries that the disk has lost, if no observer remembers them.
+// puts the epoch above those of recoveries that the disk has lost, if no witness remembers them.
 func (s *Store) chooseRecoveryEpoch(wallTime time.Time) (epoch, minEpoch uint64) {
 	records := &s.bootRecords
-	epoch = max(records.latestEpoch, records.maxObservedEpoch) + 1
+	epoch = max(records.latestEpoch, records.maxWitnessedEpoch) + 1
 	// No rollback lies between two recoveries of one start. An increment for each range would put the epoch ahead of the time.
-	if records.hasRecovered && records.maxObservedEpoch <= records.latestEpoch {
+	if records.hasRecovered && records.maxWitnessedEpoch <= records.latestEpoch {
 		epoch = records.latestEpoch
 	}
 	epoch = max(epoch, uint64(max(0, wallTime.Unix())))

@@ -97,7 +97,7 @@ func (s *Store) handleSnapshotOffer(from kv.NodeID, payload *codec.Decoder) {
 
 func (s *Store) acceptSnapshot(from kv.NodeID, offer *snapshotOffer, plan installPlan) bool {
 	competing := slices.DeleteFunc(slices.Clone(s.incomingSnapshots), func(other *incomingSnapshot) bool { return other.isLarge() != offer.isLarge() })
-	if offer.resumePoint == nil && len(competing) >= maxIncomingSnapshots || !s.hasSpaceForOffer(offer) {
+	if offer.resumePoint == nil && len(competing) >= maxIncomingSnapshots {
 		return false
 	}
 	files := s.openSnapshotFiles(offer, plan.clearedSpan)
@@ -201,7 +201,6 @@ func (s *Store) writeNextMessage(incoming *incomingSnapshot) {
 	s.paceSnapshots(&s.snapshots.nextWriteTime, func() {
 		s.runInBackground(func() (err error) {
 			result, err = incoming.data.addMessage(message)
-			s.measureFreeSpace()
 			return err
 		}, func() {
 			switch {
@@ -209,8 +208,6 @@ func (s *Store) writeNextMessage(incoming *incomingSnapshot) {
 				s.finishIncomingSnapshot(incoming, snapshotRefused)
 			case result.isLast:
 				s.startInstallation(incoming)
-			case !s.hasSpaceForChunk(incoming):
-				s.finishIncomingSnapshot(incoming, snapshotRefused)
 			default:
 				incoming.isWriting, incoming.isResumable = false, incoming.isResumable || result.encodedPoint != nil
 				incoming.nextNumber++

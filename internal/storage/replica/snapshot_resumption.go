@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/tidwall/btree"
@@ -31,9 +30,6 @@ type snapshotState struct {
 	nextReadTime, nextWriteTime time.Duration
 	// expiryTicks holds the interrupted incoming snapshots by the name of their directory.
 	expiryTicks btree.Map[string, int]
-	// availableBytes is the free disk space above the reserve. Any goroutine may write it.
-	availableBytes       atomic.Int64
-	nextSpaceWarningTick int
 }
 
 // resumePoint describes durable tables that replace every stored key below NextKey, or else the first of the sender's tables

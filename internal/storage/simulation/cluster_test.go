@@ -72,8 +72,8 @@ type node struct {
 	// failure is the error that took the store out of service. Unless mayFail is set, it fails the test.
 	failure error
 	mayFail bool
-	// awaitsObservers and acceptsOldDisk configure the next start.
-	awaitsObservers, acceptsOldDisk bool
+	// awaitsWitnesses and acceptsOldDisk configure the next start.
+	awaitsWitnesses, acceptsOldDisk bool
 	// maxLogWriteDelay is the longest ordinary log write. Above the network's round trip, messages overtake the sync.
 	maxLogWriteDelay time.Duration
 	// extraLogWriteDelay is added while the disk is slow.
@@ -187,7 +187,7 @@ func (n *node) openStore() error {
 		// One node drops messages as if its entries were large.
 		MaxBacklogBytes: map[kv.NodeID]int{2: 4 << 10}[n.id],
 		Execute:         n.execute,
-		AwaitsObservers: n.awaitsObservers, AcceptsOldDisk: n.acceptsOldDisk,
+		AwaitsWitnesses: n.awaitsWitnesses, AcceptsOldDisk: n.acceptsOldDisk,
 		SampleReads: n.sampleReads, LacksMajority: c.lacksMajority,
 		OnFailure: func(err error) {
 			if !current.isEnded {

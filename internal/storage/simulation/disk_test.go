@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"strings"
-	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,15 +12,6 @@ type disk struct {
 	// beforeLogSync may fail the sync, or crash the node between a frame's write and its sync.
 	beforeLogSync func(file *logFile) error
 	beforeLink    func()
-	// usage, if set, replaces that of FS.
-	usage atomic.Pointer[vfs.DiskUsage]
-}
-
-func (d *disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
-	if usage := d.usage.Load(); usage != nil {
-		return *usage, nil
-	}
-	return d.FS.GetDiskUsage(path)
 }
 
 func (d *disk) Link(oldName, newName string) error {

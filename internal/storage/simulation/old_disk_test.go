@@ -150,10 +150,10 @@ func TestCurrentCopyIsTrustedOnceItsPeersHaveAnswered(t *testing.T) {
 	c.completeIncrement(0)
 }
 
-func TestObserverKeepsARestoredVolumeOutOfService(t *testing.T) {
+func TestWitnessKeepsARestoredVolumeOutOfService(t *testing.T) {
 	c := newOldDiskCluster(t, time.Second)
 	c.intact.crash()
-	c.restored.awaitsObservers, c.restored.acceptsOldDisk = true, true
+	c.restored.awaitsWitnesses, c.restored.acceptsOldDisk = true, true
 	c.lagging.start()
 	// More restarts than the boot history holds.
 	for range 70 {
@@ -162,9 +162,9 @@ func TestObserverKeepsARestoredVolumeOutOfService(t *testing.T) {
 	}
 	c.requireNoLeader()
 	c.restored.store.CheckDiskVersion(c.lostVersion, "the backup store", func(isCurrent bool) { require.False(t, isCurrent) })
-	c.restored.store.FinishObserverCheck()
+	c.restored.store.FinishWitnessCheck()
 	c.requireNoLeader()
-	require.True(t, c.restored.store.IsDiskUnverified())
+	require.True(t, c.restored.store.IsWithheld())
 	c.intact.start()
 	c.waitUntil(time.Second, "the peer exposes the disk", func() bool { return c.restored.failure != nil })
 	require.ErrorIs(t, c.restored.failure, replica.ErrStaleDisk)
@@ -177,21 +177,21 @@ func TestUnconfirmedDiskWaitsForItsPeers(t *testing.T) {
 	c.lagging.start()
 	// The lagging node hears the first of these starts, which confirms nothing for the second.
 	for range 2 {
-		c.startWithObserver(nil, false)
+		c.startWithWitness(nil, false)
 		c.requireNoLeader()
-		require.True(t, c.restored.store.IsDiskUnverified())
+		require.True(t, c.restored.store.IsWithheld())
 	}
 	c.requireCommitSurvives()
 }
 
 func TestDiskServesBesideASilentPeerOnlyIfConfirmed(t *testing.T) {
-	for _, confirmation := range []string{"none", "running peer", "observer", "flag"} {
+	for _, confirmation := range []string{"none", "running peer", "witness", "flag"} {
 		t.Run(confirmation, func(t *testing.T) {
 			quiescent := newQuiescentCluster(t, 3, 1)
 			c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1]}
 			quiescent.nodes[2].crash()
 			var version []byte
-			if confirmation == "observer" {
+			if confirmation == "witness" {
 				version = c.restored.store.GetDiskVersion()
 			}
 			c.restored.crash()
@@ -200,7 +200,7 @@ func TestDiskServesBesideASilentPeerOnlyIfConfirmed(t *testing.T) {
 				c.runFor(time.Second)
 				c.lagging.start()
 			}
-			c.startWithObserver(version, confirmation == "flag")
+			c.startWithWitness(version, confirmation == "flag")
 			if confirmation == "none" {
 				c.requireNoLeader()
 			} else {
@@ -210,13 +210,13 @@ func TestDiskServesBesideASilentPeerOnlyIfConfirmed(t *testing.T) {
 	}
 }
 
-// startWithObserver restarts the restored node with an observer that remembers version, and reports whether it accepts the disk.
-func (c oldDiskCluster) startWithObserver(version []byte, acceptsOldDisk bool) (isAccepted bool) {
+// startWithWitness restarts the restored node with a witness that remembers version, and reports whether it accepts the disk.
+func (c oldDiskCluster) startWithWitness(version []byte, acceptsOldDisk bool) (isAccepted bool) {
 	c.restored.crash()
-	c.restored.awaitsObservers, c.restored.acceptsOldDisk = true, acceptsOldDisk
+	c.restored.awaitsWitnesses, c.restored.acceptsOldDisk = true, acceptsOldDisk
 	c.restored.start()
 	c.restored.store.CheckDiskVersion(version, "the backup store", func(isCurrent bool) { isAccepted = isCurrent })
-	c.restored.store.FinishObserverCheck()
+	c.restored.store.FinishWitnessCheck()
 	c.runFor(time.Millisecond)
 	return isAccepted
 }
@@ -241,14 +241,14 @@ func (c oldDiskCluster) forceRecovery() {
 func TestOldDiskServesOnlyWhatIsRecoveredFromIt(t *testing.T) {
 	c := newOldDiskCluster(t, time.Second)
 	c.intact.crash()
-	require.False(t, c.startWithObserver(c.lostVersion, true))
-	require.Nil(t, c.restored.store.GetDiskVersion(), "the observers keep their evidence")
+	require.False(t, c.startWithWitness(c.lostVersion, true))
+	require.Nil(t, c.restored.store.GetDiskVersion(), "the witnesses keep their evidence")
 	c.recoverRange()
 	c.completeOperation(leftKey, c.splitAt(rightKey))
 	c.waitUntil(time.Second, "both sides are served", func() bool { return c.isServedWithout(c.intact) })
 	// The first restart replays the split, and the others follow a flush of the engine.
 	for _, acceptsOldDisk := range []bool{true, true, false} {
-		require.True(t, c.startWithObserver(c.lostVersion, acceptsOldDisk))
+		require.True(t, c.startWithWitness(c.lostVersion, acceptsOldDisk))
 		c.waitUntil(5*time.Second, "both sides are served after a restart", func() bool { return c.isServedWithout(c.intact) })
 		c.runFor(11 * time.Second)
 	}
@@ -259,8 +259,8 @@ func TestRecoveredReplicaServesAfterASnapshot(t *testing.T) {
 	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0]}
 	c.nodes[1].crash()
 	c.nodes[2].crash()
-	// The observer remembers start 9 with ID 1, and sequence 1.
-	require.False(t, c.startWithObserver([]byte{9, 1, 1}, true))
+	// The witness remembers start 9 with ID 1, and sequence 1.
+	require.False(t, c.startWithWitness([]byte{9, 1, 1}, true))
 	c.lagging = c.nodes[3]
 	c.recoverRange()
 	for _, added := range c.nodes[3:] {
@@ -269,7 +269,7 @@ func TestRecoveredReplicaServesAfterASnapshot(t *testing.T) {
 	}
 	c.restored.crash()
 	c.truncateLogs(0)
-	require.True(t, c.startWithObserver(nil, false))
+	require.True(t, c.startWithWitness(nil, false))
 	c.runFor(5 * time.Second)
 	c.nodes[4].crash()
 	c.completeIncrement(0)
@@ -278,7 +278,7 @@ func TestRecoveredReplicaServesAfterASnapshot(t *testing.T) {
 func TestLostPeerDoesNotReplaceARecoveredDisk(t *testing.T) {
 	c := newOldDiskCluster(t, time.Second)
 	c.intact.crash()
-	require.False(t, c.startWithObserver(c.lostVersion, true))
+	require.False(t, c.startWithWitness(c.lostVersion, true))
 	c.recoverRange()
 	c.intact.start()
 	c.runFor(5 * time.Second)
@@ -292,14 +292,14 @@ func TestRecoveryLeavesOtherReplicasSuspended(t *testing.T) {
 	oldDisk := c.restored.copyDisk()
 	c.intact.crash()
 	c.lagging.crash()
-	require.True(t, c.startWithObserver(c.restored.store.GetDiskVersion(), false))
+	require.True(t, c.startWithWitness(c.restored.store.GetDiskVersion(), false))
 	c.runFor(2 * time.Second)
 	lostVersion := c.restored.store.GetDiskVersion()
 	c.restored.crash()
 	c.restored.memory = oldDisk
-	require.False(t, c.startWithObserver(lostVersion, true))
+	require.False(t, c.startWithWitness(lostVersion, true))
 	c.recoverRange()
-	require.True(t, c.startWithObserver(nil, false))
+	require.True(t, c.startWithWitness(nil, false))
 	require.False(t, c.restored.store.IsSuspended(1))
 	require.True(t, c.restored.store.IsSuspended(2))
 }
@@ -308,10 +308,10 @@ func TestRollbackAfterARecoveryIsExposed(t *testing.T) {
 	c := newOldDiskCluster(t, time.Second)
 	c.intact.crash()
 	disks := []*vfs.MemFS{c.restored.memory.CrashClone(vfs.CrashCloneCfg{})}
-	require.False(t, c.startWithObserver(c.lostVersion, true))
+	require.False(t, c.startWithWitness(c.lostVersion, true))
 	c.recoverRange()
 	disks = append(disks, c.restored.copyDisk())
-	require.True(t, c.startWithObserver(c.lostVersion, false))
+	require.True(t, c.startWithWitness(c.lostVersion, false))
 	c.runFor(2 * time.Second)
 	for _, disk := range slices.Backward(disks) {
 		version := c.restored.store.GetDiskVersion()
@@ -320,9 +320,9 @@ func TestRollbackAfterARecoveryIsExposed(t *testing.T) {
 		// The disk has lost these terms.
 		clear(c.elections)
 		clear(c.restored.ledTerms)
-		require.False(t, c.startWithObserver(version, true))
+		require.False(t, c.startWithWitness(version, true))
 		c.recoverRange()
-		require.True(t, c.startWithObserver(version, false), "the recovery supersedes the evidence")
+		require.True(t, c.startWithWitness(version, false), "the recovery supersedes the evidence")
 		c.runFor(2 * time.Second)
 	}
 }
@@ -337,8 +337,8 @@ func TestRolledBackDiskWaitsForItsPeers(t *testing.T) {
 	c.requireCommitSurvives()
 }
 
-// A resumed virtual machine serves before it asks any observer.
-func TestLateObserverStopsAServingNode(t *testing.T) {
+// A resumed virtual machine serves before it asks any witness.
+func TestLateWitnessStopsAServingNode(t *testing.T) {
 	c := newOldDiskCluster(t, time.Second)
 	c.intact.crash()
 	c.restored.start()

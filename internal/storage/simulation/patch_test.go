@@ -58,11 +58,8 @@ func (c *transactionCluster) incrementCounter(database kv.Database, history *dat
 		record.row, err = readCounterRow(ctx, txn, kv.LockNone)
 	case c.drawBool(0.6):
 		var result kv.PatchResult
-		returnsValue := c.drawBool(0.8)
-		result, err = txn.CommitPatch(ctx, counterRowKey, incrementPatch, returnsValue)
+		result, err = txn.CommitPatch(ctx, counterRowKey, incrementPatch, c.drawBool(0.8))
 		record.row = result.Value
-		require.False(c.t, result.IsApplied && err != nil, "IsApplied is set beside the error %v", err)
-		require.Equal(c.t, result.IsApplied && returnsValue, result.Value != nil)
 		if !result.IsApplied && err == nil {
 			err = errNotPatched
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
-// newTwoRangeCluster has counter 0 in range 1, and five nodes. No observer knows the disk of its restored node.
+// newTwoRangeCluster has counter 0 in range 1, and five nodes. No witness knows the disk of its restored node.
 func newTwoRangeCluster(t *testing.T) oldDiskCluster {
 	quiescent := newQuiescentCluster(t, 5, 2)
 	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1], intact: quiescent.nodes[2]}
@@ -101,9 +101,9 @@ func TestPeerExposesARollbackToAfterARecovery(t *testing.T) {
 		c.lagging.crash()
 		c.intact.crash()
 		if isOld {
-			// The observer remembers start 9 with ID 1, and sequence 1.
-			require.False(t, c.startWithObserver([]byte{9, 1, 1}, true))
-			c.restored.awaitsObservers = false
+			// The witness remembers start 9 with ID 1, and sequence 1.
+			require.False(t, c.startWithWitness([]byte{9, 1, 1}, true))
+			c.restored.awaitsWitnesses = false
 		}
 		c.runFor(3 * time.Second)
 		c.forceRecovery()

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"testing"
 	"time"
 
@@ -60,30 +61,33 @@ func (c *counterCluster) applyPlan(n *node, plan *recovery.Plan) (recovered []ke
 	return recovered
 }
 
-// replicaRecovery is the survey of one replica: OtherDescriptors are the copies of other nodes, and RoutedDescriptors the range map.
+// replicaRecovery describes a plan for the keys of Descriptor that no newer one of OtherDescriptors has.
 type replicaRecovery struct {
 	Descriptor                          *kv.RangeDescriptor
 	OtherDescriptors, RoutedDescriptors []*kv.RangeDescriptor
 	WallTime                            time.Time
 }
 
-// recoverReplica applies on n alone the plan that recovery.MakePlan makes for request.
 func (c *counterCluster) recoverReplica(n *node, request replicaRecovery) []keys.Span {
-	const otherNodeID = 99
-	// A newer descriptor of a range follows from a longer log.
-	makeCopy := func(descriptor *kv.RangeDescriptor) recovery.Copy {
-		return recovery.Copy{Descriptor: descriptor, LastLogIndex: descriptor.Generation}
+	own := request.Descriptor
+	plan := &recovery.Plan{Version: kv.Version(c.random.Uint64()), Time: request.WallTime}
+	for _, known := range append(request.RoutedDescriptors, own) {
+		plan.Generation, plan.ReplicaID = max(plan.Generation, known.Generation+recovery.GenerationGap), max(plan.ReplicaID, known.NextReplicaID+recovery.GenerationGap)
 	}
-	own := makeCopy(request.Descriptor)
-	own.IsSuspended = n.store.IsSuspended(request.Descriptor.RangeID)
-	other := recovery.NodeSurvey{AcceptsRanges: true, VersionClock: kv.Version(c.now)}
-	for _, descriptor := range request.OtherDescriptors {
-		other.Copies = append(other.Copies, makeCopy(descriptor))
+	var superseded []keys.Span
+	for _, other := range request.OtherDescriptors {
+		if other.Generation > own.Generation {
+			superseded = append(superseded, other.Span)
+		}
 	}
-	return c.applyPlan(n, c.makePlan(&recovery.Survey{
-		Nodes:  map[kv.NodeID]recovery.NodeSurvey{n.id: {Copies: []recovery.Copy{own}}, otherNodeID: other},
-		Routes: request.RoutedDescriptors, Time: request.WallTime, SkipsRestore: true,
-	}))
+	for _, span := range own.Span.Subtract(superseded) {
+		step := recovery.Step{Span: span, NodeID: n.id, Source: recovery.Source{RangeID: own.RangeID}}
+		if bytes.Equal(span.Start, own.Span.Start) {
+			step.RangeID = own.RangeID
+		}
+		plan.Steps = append(plan.Steps, step)
+	}
+	return c.applyPlan(n, plan)
 }
 
 func TestRepeatedPlanKeepsLaterCommits(t *testing.T) {

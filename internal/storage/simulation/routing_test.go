@@ -96,7 +96,7 @@ type peer struct {
 
 func (p peer) GetTarget() rpc.Target { return p.target }
 
-func (p peer) StartCall(method rpc.Method, prefix, body []byte, _ rpc.Urgency) (routing.Call, error) {
+func (p peer) StartCall(method rpc.Method, prefix, body []byte, _ bool) (routing.Call, error) {
 	r, c := p.runtime, p.runtime.cluster
 	id, err := strconv.Atoi(p.target.Address)
 	require.NoError(c.t, err)

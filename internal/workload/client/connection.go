@@ -30,8 +30,6 @@ type Rows [][]string
 type Connection struct {
 	// UsesPreparedStatements makes Query prepare each statement text once, and otherwise use the unnamed statement.
 	UsesPreparedStatements bool
-	// Notifications has a row with the payload of each notification that has been received.
-	Notifications Rows
 
 	wire           *pgconn.PgConn
 	login          loginObserver
@@ -45,9 +43,6 @@ type Connection struct {
 func connect(ctx context.Context, sockets network.Network, config pgconn.Config) (*Connection, error) {
 	connection := &Connection{statementNames: map[string]string{}, login: loginObserver{dial: makeDialFunc(sockets)}}
 	config.DialFunc, config.BuildFrontend = connection.login.dialSocket, connection.login.buildFrontend
-	config.OnNotification = func(_ *pgconn.PgConn, received *pgconn.Notification) {
-		connection.Notifications = append(connection.Notifications, []string{received.Payload})
-	}
 	wire, err := pgconn.ConnectConfig(ctx, &config)
 	if err != nil {
 		return nil, err

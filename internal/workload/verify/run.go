@@ -18,16 +18,6 @@ import (
 // reconnectDelay keeps the clients of a stopped query node from filling the history.
 const reconnectDelay = 100 * time.Millisecond
 
-// streamGroup selects a counter of random streams. A scenario in a new group leaves the streams and query nodes of the
-// other groups' clients unchanged for a given seed.
-type streamGroup int
-
-const (
-	defaultStreamGroup streamGroup = iota
-	notificationStreamGroup
-	streamGroupCount
-)
-
 // Run is one verification run.
 type Run struct {
 	cluster  *client.Cluster
@@ -39,10 +29,8 @@ type Run struct {
 	tenantNames  []string
 	createdNames sync.Map
 	header       history.Header
-	// streamCounts numbers the random streams of each scenario.streamGroup, in an order that depends only on the options.
-	streamCounts [streamGroupCount]uint64
-	// canListen changes only while no client runs.
-	canListen bool
+	// randomCount numbers the random streams, in an order that depends only on the options.
+	randomCount uint64
 
 	mutex      sync.Mutex
 	operations []*history.Operation
@@ -51,7 +39,6 @@ type Run struct {
 // Record runs the clients for Options.Duration or until ctx ends, and then reads the final state, for which it waits up
 // to Options.Timeout. A further call continues the same history, and invalidates the previous result.
 func (r *Run) Record(ctx context.Context) *history.History {
-	r.detectListenSupport(ctx)
 	header := &r.header
 	if header.StartTime.IsZero() {
 		*header = history.Header{Seed: r.options.Seed, StartTime: time.Now(), NodeCount: r.cluster.GetNodeCount(), HasNoFaults: r.options.NoFaults}
@@ -63,7 +50,7 @@ func (r *Run) Record(ctx context.Context) *history.History {
 	defer cancel()
 	var group sync.WaitGroup
 	group.Go(func() { r.watchPlacement(ctx, &header.Placement) })
-	placementRandom := r.makeRandom(defaultStreamGroup)
+	placementRandom := r.makeRandom()
 	group.Go(func() { r.changePlacement(ctx, placementRandom) })
 	for _, database := range r.databases {
 		for _, scenario := range database.scenarios {
@@ -80,15 +67,15 @@ func (r *Run) Record(ctx context.Context) *history.History {
 	return &history.History{Header: *header, Operations: r.operations}
 }
 
-func (r *Run) makeRandom(group streamGroup) *rand.Rand {
-	r.streamCounts[group]++
-	return rand.New(rand.NewPCG(r.options.Seed, uint64(group)<<32|r.streamCounts[group]))
+func (r *Run) makeRandom() *rand.Rand {
+	r.randomCount++
+	return rand.New(rand.NewPCG(r.options.Seed, r.randomCount))
 }
 
 // makeSession assigns the query nodes in turn. A client stays with its node, also while that is down or cut off.
 func (r *Run) makeSession(database database, scenario scenario) *session {
-	random := r.makeRandom(scenario.streamGroup)
-	node := int(r.streamCounts[scenario.streamGroup]) % r.cluster.GetNodeCount()
+	random := r.makeRandom()
+	node := int(r.randomCount) % r.cluster.GetNodeCount()
 	return &session{run: r, scenario: scenario.name, database: database.name, node: node, random: random}
 }
 

@@ -12,7 +12,6 @@ type scenario struct {
 	// schema creates the tables. paddingColumn in it is replaced by a column whose default sets the size of a row.
 	schema string
 	// clientCount clients each wait for interval, on average, between calls of runOperation.
-	streamGroup  streamGroup
 	clientCount  int
 	interval     time.Duration
 	runOperation func(*session)
@@ -24,8 +23,8 @@ const paddingColumn = "{padding}"
 
 // makeTenantScenarios returns the scenarios of a database under full load.
 func makeTenantScenarios() []scenario {
-	return append([]scenario{
+	return []scenario{
 		makeListScenario(), makeCounterScenario(), makeConstraintScenario(), makeSequenceScenario(), makeLockScenario(),
 		makeAggregateScenario(),
-	}, makeNotificationScenarios()...)
+	}
 }

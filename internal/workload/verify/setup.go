@@ -76,7 +76,6 @@ func Prepare(ctx context.Context, cluster *client.Cluster, options Options, prog
 	}
 	run := &Run{cluster: cluster, options: options, progress: progress}
 	run.planDatabases(options.Prefix + "_" + strconv.FormatInt(time.Now().UnixMilli(), 36))
-	run.detectListenSupport(ctx)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(setupConcurrency)
 	for _, database := range run.databases {

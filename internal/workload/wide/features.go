@@ -92,8 +92,6 @@ var rowFeatures = []feature{
 	{name: "add-primary-key", statement: "ALTER TABLE scratch ADD PRIMARY KEY (id)", setup: []string{createKeyless + fillScratch, vacuumScratch}, check: checkScratch},
 	{name: "add-column", statement: "ALTER TABLE scratch ADD COLUMN added int NOT NULL DEFAULT 3", setup: []string{createScratch + fillScratch, vacuumScratch},
 		check: "SELECT sum(added) FROM scratch"},
-	{name: "insert-notify", statement: fillScratch + " RETURNING pg_notify('orders', customer_id::text)", setup: []string{createScratch}, check: checkScratch},
-	{name: "notify", statement: "SELECT count(pg_notify('orders', id::text)) FROM orders WHERE id <= 100000"},
 	{name: "update-all", statement: "UPDATE scratch SET quantity = quantity + 1", setup: []string{createScratch + fillScratch, vacuumScratch}, check: checkScratch},
 	{name: "delete-half", statement: "DELETE FROM scratch WHERE id % 2 = 0", setup: []string{createScratch + fillScratch, vacuumScratch}, check: checkScratch},
 	{name: "upsert", statement: fillScratch + " ON CONFLICT (id) DO UPDATE SET quantity = scratch.quantity + excluded.quantity",

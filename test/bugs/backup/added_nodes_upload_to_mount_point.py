@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): a node that sees an empty mount point writes no backup, and `lag_seconds` shows every change that the store lacks.
+"""Promise (docs/backup.md): a node that sees an empty mount point writes no backup, and `lag_seconds` shows every change that the store lacks.
 
 Four storage nodes join a cluster of three, on a machine where the backup directory is not mounted. Each of 24 databases then commits a row, and
 the cluster is lost 20 s later. The store must have each row, or a node must report lag or failures. CONTROL=1 leaves the directory mounted.

@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): no commit waits for a store that has stalled for 5 s.
+"""Promise (docs/backup.md): no commit waits for a store that has stalled for 5 s.
 
 After an upgrade from b8828e1, the store answers reads but no PUT of an object. Six databases commit one after another. CONTROL=1 stalls nothing.
 """

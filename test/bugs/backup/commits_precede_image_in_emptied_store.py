@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md, CHANGELOG.md): a commit before its database's first image in an emptied store is acknowledged once the store has it.
+"""Promise (docs/backup.md, CHANGELOG.md): a commit before its database's first image in an emptied store is acknowledged once the store has it.
 
 A database of 30 MB commits small rows without a pause, and its store, behind a link of 1 MB/s, is emptied and set again. The cluster is lost 25 s later.
 CONTROL=1 commits only 5 rows per second.

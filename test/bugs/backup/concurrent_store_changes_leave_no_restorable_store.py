@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): `backup restore` accepts the new store once `backup set-store` has finished.
+"""Promise (docs/backup.md): `backup restore` accepts the new store once `backup set-store` has finished.
 
 Two commands request the same store. The first write of one stalls, and is repeated after the other has finished. CONTROL=1 stalls no write.
 """

@@ -1,7 +1,7 @@
 """Promise: `backup restore` returns a prefix of each database's commits, which lacks at most 10 s.
 
-The cluster returns to cold copies of its disks with an empty store and the flags that docs/runbooks/node-waits-for-peer.md names. The restore of an earlier snapshot
-gets 400, and the operator copies the former store's objects, against docs/operations/backup.md. They also hold the discarded run, which `backup restore` must omit.
+The cluster returns to cold copies of its disks with an empty store and the flags that docs/operations.md names. The restore of an earlier snapshot
+gets 400, and the operator copies the former store's objects, against docs/backup.md. They also hold the discarded run, which `backup restore` must omit.
 CONTROL=1 omits the copy of the objects.
 """
 import glob
@@ -18,10 +18,12 @@ from store_change import set_store
 
 QUERY = "SELECT (SELECT array_agg(note ORDER BY id) FROM item), (SELECT array_agg(balance ORDER BY id) FROM account)"
 
+
 def create_snapshot(cluster):
     replies = []
     wait_until(lambda: replies.append(cluster.call_admin("POST", "/v1/databases/shop/snapshots", {})) or replies[-1][0] == 201, 60, "a snapshot")
     return replies[-1][1]["id"]
+
 
 def transfer(cluster, note, source_id, target_id):
     cluster.connect("shop").execute(
@@ -29,9 +31,11 @@ def transfer(cluster, note, source_id, target_id):
         f"UPDATE account SET balance = balance + 10 WHERE id = {target_id}")
     create_snapshot(cluster)
 
+
 def list_documented_flags():
-    manual = pathlib.Path(__file__).parents[3].joinpath("docs/runbooks/node-waits-for-peer.md").read_text()
+    manual = pathlib.Path(__file__).parents[3].joinpath("docs/operations.md").read_text()
     return re.findall(r"`(--[a-z-]+)`", re.search(r"copies of one cold stop[^.]*", manual)[0])
+
 
 def check():
     with tempfile.TemporaryDirectory() as directory:
@@ -72,5 +76,6 @@ def check():
             actual = new_cluster.connect("shop").execute(QUERY).fetchone()
             if actual != expected:
                 return f"`backup restore` exited with {exit_status}, and the items and balances are {actual}, expected {expected}"
+
 
 run_case(check)

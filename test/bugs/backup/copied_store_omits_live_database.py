@@ -1,6 +1,6 @@
 """`backup restore` from a complete copy of the store must not silently omit a database that only a drill has deleted.
 
-docs/operations/backup.md: if the deleting cluster was restored from the source and the source has later changes, the database fails until
+docs/backup.md: if the deleting cluster was restored from the source and the source has later changes, the database fails until
 --ignore-deletions-in names that cluster. The trigger is a copy that sets new modification times, as `cp -r` and `aws s3 sync` do.
 """
 import os

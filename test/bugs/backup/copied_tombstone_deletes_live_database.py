@@ -1,7 +1,7 @@
 """Promise: `range recover` loses only the commits that the surviving replica lacks.
 
-A database is deleted by mistake, so the cluster returns to cold copies of its disks by docs/runbooks/recover-lost-ranges.md. The operator copies the former store's
-history, against docs/operations/backup.md. The database serves and commits. A later `range recover` from a current replica
+A database is deleted by mistake, so the cluster returns to cold copies of its disks by docs/operations.md. The operator copies the former store's
+history, against docs/backup.md. The database serves and commits. A later `range recover` from a current replica
 applies the tombstone of the discarded run to it. CONTROL=1 does not copy `deleted/` and `deletion-times/`.
 """
 import glob

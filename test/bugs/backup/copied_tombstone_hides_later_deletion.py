@@ -1,6 +1,6 @@
 """Promise: a deleted database never returns data again.
 
-The discarded run deletes `shop` and `blog`. After the return to disk copies and a copy of the former store, against docs/operations/backup.md, both serve. `blog` is then deleted
+The discarded run deletes `shop` and `blog`. After the return to disk copies and a copy of the former store, against docs/backup.md, both serve. `blog` is then deleted
 with 204, but its tombstone exists, so it keeps the time from before the rollback. `backup restore` asks for --ignore-deletions-in, which `shop` needs,
 and which also returns `blog`. CONTROL=1 does not delete `blog` in the discarded run.
 """

@@ -1,7 +1,7 @@
-"""Promise (docs/operations/backup.md): a deletion during a change of the store is confirmed, and is final in each store that a restore accepts.
+"""Promise (docs/backup.md): a deletion during a change of the store is confirmed, and is final in each store that a restore accepts.
 
 A stalled object holds back the copy of `backup set-store`. Meanwhile each storage node is killed and restarted, and 24 databases are deleted.
-Each name must get 404 within 45 s of its deletion. Both stores are restored before and after the end of the change. CONTROL=1 restarts no node.
+Each name must get 404 within 45 s. Both stores are restored before and after the end of the change. CONTROL=1 restarts no node.
 """
 import contextlib
 import glob
@@ -54,12 +54,12 @@ def check() -> str | None:
                 cluster.kill_node(node)
                 cluster.restart_node(node)
             print("unconfirmed deletions:", list_unconfirmed_names(cluster, "DELETE", NAMES[index::3]))
-            with contextlib.suppress(TimeoutError):
-                wait_until(lambda: not list_unconfirmed_names(cluster, "GET", NAMES[index::3]), CONFIRMATION_TIMEOUT)
-            if names := list_unconfirmed_names(cluster, "GET", NAMES[index::3]):
-                return f"the deletions of {names} are unconfirmed after {CONFIRMATION_TIMEOUT} s"
             wait_until_live(cluster, node)
             wait_until_replicated(cluster)
+        with contextlib.suppress(TimeoutError):
+            wait_until(lambda: not list_unconfirmed_names(cluster, "GET", NAMES), CONFIRMATION_TIMEOUT)
+        if names := list_unconfirmed_names(cluster, "GET", NAMES):
+            return f"{len(names)} of {len(NAMES)} deletions are unconfirmed after {CONFIRMATION_TIMEOUT} s"
         violation = check_restores(minio.get_url(), "incomplete", former_store)
         proxy.should_stall = lambda method, path: False
         set_store(cluster, minio.get_url(proxy.port))

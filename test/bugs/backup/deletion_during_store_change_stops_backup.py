@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): the backup continues while the nodes have different flags after `backup set-store`.
+"""Promise (docs/backup.md): the backup continues while the nodes have different flags after `backup set-store`.
 
 A rolling change of --backup-url has reached the five oldest of ten storage nodes. Then 48 other databases are deleted.
 Each of 24 databases commits a row 20 s later, and the cluster is lost after another 20 s. One of the stores must have each row. CONTROL=1 deletes nothing.

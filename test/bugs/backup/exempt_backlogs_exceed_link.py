@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): every commit reaches the store within 10 s.
+"""Promise (docs/backup.md): every commit reaches the store within 10 s.
 
 The link to a healthy store has a constant rate of 250 kB/s. 120 databases each commit one row of 60 kB, which is exempt from the backpressure rule.
 The cluster is lost 11 s later. CONTROL=1 commits rows of 60 bytes.

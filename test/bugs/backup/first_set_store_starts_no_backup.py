@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): a cluster that gets its first store uploads each database once, and the nodes follow the setting.
+"""Promise (docs/backup.md): a cluster that gets its first store uploads each database once, and the nodes follow the setting.
 
 The nodes start without `--backup-url`. `backup set-store` exits with 0, and the cluster is lost 11 s after a later commit.
 CONTROL=1 restarts the nodes after `backup set-store`.

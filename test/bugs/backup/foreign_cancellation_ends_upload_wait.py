@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): only a statement's own timeout or cancel request ends its wait for the first image after an upgrade.
+"""Promise (docs/backup.md): only a statement's own timeout or cancel request ends its wait for the first image after an upgrade.
 
 b8828e1 creates a database of 35 MB. After the upgrade, the link to a healthy store carries 8 Mbit/s. An UPDATE without a timeout waits for its upload, and
 the cluster is lost 11 s after the acknowledgment. By default, another session's UPDATE of that row has a statement_timeout. With the argument `shutdown`,

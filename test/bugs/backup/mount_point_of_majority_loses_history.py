@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): a node that sees an empty mount point writes no backup, and a store outage of up to 10 minutes loses no history.
+"""Promise (docs/backup.md): a node that sees an empty mount point writes no backup, and a store outage of up to 10 minutes loses no history.
 
 The four newest of seven storage nodes restart without the mount of the backup directory. Each database commits a row before and after a timestamp.
 The nodes restart with the mount after about 40 s. Clones and `backup restore` at that timestamp must have the first row. CONTROL=1 keeps the mount.

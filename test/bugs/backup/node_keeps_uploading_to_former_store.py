@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): after `backup set-store`, every node uploads to the new store, whatever its --backup-url.
+"""Promise (docs/backup.md): after `backup set-store`, every node uploads to the new store, whatever its --backup-url.
 
 A rolling restart changes --backup-url on all nodes but one storage node. Each database then commits, and the cluster is lost 30 s later.
 CONTROL=1 restarts that node too.

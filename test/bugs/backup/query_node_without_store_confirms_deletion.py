@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): a deletion writes a tombstone to the store before it is acknowledged.
+"""Promise (docs/backup.md): a deletion writes a tombstone to the store before it is acknowledged.
 
 One query node has `--backup-url none`. The store is unreachable during a deletion through that node. CONTROL=1 keeps the flag.
 """

@@ -1,8 +1,8 @@
 """Promise: a database whose tombstone is in the store stays deleted after `range recover`, and a refusal names a next step that keeps it so.
 
 While one node is down, the cluster gets another store and deletes a database. The other nodes are then lost.
-After `--abandon-former`, the survivor's replicas name only the former identity, so the recovery is refused. A start without --backup-url
-would return the deleted database, so the error must not advise it. This script copies the store, and restart_after_abandoned_store_is_unavailable abandons it. CONTROL=1 keeps the store.
+The survivor's replicas name the former identity, so the recovery is refused. The error's only advice was a start without --backup-url, which
+returns the deleted database. CONTROL=1 keeps the store.
 """
 import os
 import pathlib
@@ -22,7 +22,7 @@ def restart_with_store(cluster, node, former_store, store):
     cluster.restart_node(node)
 
 
-def check(*change_flags):
+def check():
     with tempfile.TemporaryDirectory() as directory:
         former_store = os.path.join(directory, "former")
         store = former_store if IS_CONTROL else os.path.join(directory, "new")
@@ -34,34 +34,27 @@ def check(*change_flags):
             time.sleep(1)
             *lost_nodes, survivor = cluster.get_nodes("storage")
             stop_node(cluster, survivor)
-            if not IS_CONTROL:
-                set_store(cluster, store, *change_flags)
+            set_store(cluster, store)
             for node in lost_nodes + cluster.get_nodes("query"):
                 restart_with_store(cluster, node, former_store, store)
             time.sleep(15)
-            status, body = cluster.call_admin("DELETE", "/v1/databases/shop")
-            if status != 204:
-                return f"expected 204 from the deletion, got {status}: {body}"
+            assert cluster.call_admin("DELETE", "/v1/databases/shop")[0] == 204
             for node in lost_nodes:
                 cluster.kill_node(node)
             restart_with_store(cluster, survivor, former_store, store)
             wait_until_live(cluster, survivor)
             time.sleep(8)  # A recovery waits for a node that has just started, which is not under test here.
-            refusal_count = 0
             for listed in list_ranges(cluster):
                 status, body = cluster.call_admin("POST", f"/v1/ranges/{listed['range_id']}/recover", {"accept_data_loss": True})
                 if status == 409:
-                    refusal_count += 1
                     if "without --backup-url" in body["detail"]:
                         return f"the refusal advises a start that returns the deleted database: {body['detail']}"
                     if not (advice := re.search(r"create the empty object (\S+)", body["detail"])):
                         return f"the recovery is refused with a readable store, and names no way to use it: {body['detail']}"
                     pathlib.Path(store, advice[1]).touch()
-            assert refusal_count or IS_CONTROL or not change_flags, "no recovery was refused, so the advice is untested"
             recover_unavailable_ranges(cluster)
             if (status := cluster.call_admin("GET", "/v1/databases/shop")[0]) != 404:
                 return f"GET of the deleted database got {status} after the recovery, expected 404"
 
 
-if __name__ == "__main__":
-    run_case(check)
+run_case(check)

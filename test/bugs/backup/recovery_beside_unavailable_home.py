@@ -1,7 +1,7 @@
 """Promise: `backup restore` returns the state of the last snapshot.
 
-`range recover --skip-restore` discards a row of a database's last range while its home range has no majority either. Without a new base
-image, the backup keeps that row. Without that flag, the database and the backup both keep it. CONTROL=1 loses no commit.
+`range recover` discards a row of a database's last range while its home range has no majority. The home range then regains its
+majority without a recovery. Unless the survivor's node requests a new base image then, the backup keeps that row. CONTROL=1 loses no commit.
 """
 from cluster import run_case
 from recovered_part_steps import check_restore_after_recovery

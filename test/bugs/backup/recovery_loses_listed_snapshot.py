@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): after `range recover`, the snapshots that the survivor lists stay.
+"""Promise (docs/operations.md): after `range recover`, the snapshots that the survivor lists stay.
 
 The survivor crashes while a snapshot request waits for its upload, so it has the snapshot and every commit, but not the index entry of the
 last extent. The request gets 201. The other nodes are then lost. CONTROL=1 kills the survivor after the 201.

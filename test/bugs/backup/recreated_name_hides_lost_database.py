@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): `backup restore --timestamp` into another cluster, at a time before a recovery, returns the lost commits that were uploaded.
+"""Promise (docs/operations.md): `backup restore --timestamp` into another cluster, at a time before a recovery, returns the lost commits that were uploaded.
 
 `shop` is created, written and uploaded while the survivor is down, so `range recover` loses it. The missing name is then created again.
 No request deletes a database. CONTROL=1 does not create the name again.

@@ -1,6 +1,6 @@
-"""Promise (docs/operations/backup.md): `backup set-store` does not wait for removed nodes, and the others then upload to the new store.
+"""Promise (docs/backup.md): `backup set-store` does not wait for removed nodes, and the others then upload to the new store.
 
-Two of five storage nodes are removed as docs/operations/deployment.md describes: drained, then stopped. A rolling restart then changes --backup-url on all
+Two of five storage nodes are removed as docs/operations.md describes: drained, then stopped. A rolling restart then changes --backup-url on all
 remaining nodes but one storage node. Each database commits, and the cluster is lost 30 s later. CONTROL=1 starts with three nodes, and removes none.
 """
 import tempfile

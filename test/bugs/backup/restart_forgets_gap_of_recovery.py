@@ -1,6 +1,6 @@
 """Promise: `backup restore` returns the state of the last snapshot.
 
-As recovery_beside_unavailable_home, but the survivor's node restarts right after the recovery, and must still make the
+As recovery_beside_unavailable_home, but the survivor's node restarts before the home range returns, and must still request the
 base image. CONTROL=1 loses no commit.
 """
 from cluster import run_case

@@ -1,7 +1,7 @@
 """Promise: `backup restore` returns every database that its cluster has not deleted.
 
 A deletion gets 503 in a store outage, and the cluster loses power. The fleet restore returns that database, as documented, and the
-app uses it again. The old machines then boot, and upload the pending tombstone without any request. docs/operations/backup.md asks only that
+app uses it again. The old machines then boot, and upload the pending tombstone without any request. docs/backup.md asks only that
 the old cluster does not run at the restore. CONTROL=1 starts the old cluster again without a pending deletion.
 """
 import os

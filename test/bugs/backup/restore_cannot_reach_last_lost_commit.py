@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): after `range recover`, "`backup restore --timestamp` into another cluster returns the lost commits that were uploaded".
+"""Promise (docs/operations.md): after `range recover`, "`backup restore --timestamp` into another cluster returns the lost commits that were uploaded".
 
 The survivor stops with an unsaved change, as in any database that is being written. One more commit is acknowledged and uploaded, and then lost by
 `range recover`. The app writes again. `backup restore --timestamp` at a time after the lost commit, and before the recovery, must return it.

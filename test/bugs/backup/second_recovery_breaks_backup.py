@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): after `range recover`, each database gets a new base image, and the backup has its later commits.
+"""Promise (docs/operations.md): after `range recover`, each database gets a new base image, and the backup has its later commits.
 
 Node C stops. The ranges are recovered from B, B is lost too, and they are recovered from the older replicas of C. `backup restore` must then
 return the rows of the live cluster. CONTROL=1 leaves out the first recovery and its commits.

@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): reads continue while commits wait for the backup. The read-only password never writes.
+"""Promise (docs/backup.md): reads continue while commits wait for the backup. The read-only password never writes.
 
 b8828e1 creates a database of 20 MB, and calls nextval once on each of 20 sequences, of which about half get an odd nonce.
 After the upgrade, the link to a healthy store carries 8 Mbit/s. The read-only password then reads each last_value, as pg_dump does.

@@ -1,6 +1,6 @@
 """After `backup set-store --abandon-former`, a listed snapshot must be restorable, or be refused with a final error.
 
-docs/guides/restore.md: a snapshot lasts until it or its database is deleted. docs/reference/admin-api.md: 503 means that the outcome is unknown.
+docs/restore.md: a snapshot lasts until it or its database is deleted. docs/admin-api.md: 503 means that the outcome is unknown.
 The trigger restarts the cluster with another store, while the former one stays intact. The control keeps the store.
 """
 import os

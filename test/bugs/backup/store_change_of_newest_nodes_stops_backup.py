@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): every commit reaches a store within 10 s. The six newest of nine storage nodes get another --backup-url."""
+"""Promise (docs/backup.md): every commit reaches a store within 10 s. The six newest of nine storage nodes get another --backup-url."""
 from cluster import run_case
 from partial_store_change import check_partial_change
 

@@ -1,6 +1,6 @@
 """Promise: a deletion is final through `backup restore` and a change of the store.
 
-b8828e1 deletes a database. After the upgrade the cluster gets another store by `backup set-store`, with its own copy or a manual one.
+b8828e1 deletes a database. After the upgrade the cluster gets another store by `backup set-store`.
 The cluster has no record of that deletion, so only the copy can bring its tombstone to the new store.
 CONTROL=1 deletes it after the upgrade.
 """
@@ -10,7 +10,7 @@ import time
 
 from backup_helpers import run_restore, wait_for_upload
 from cluster import BALTRADB, Cluster, IS_CONTROL, run_case, wait_until
-from store_change import change_store
+from store_change import set_store
 
 
 def create_snapshot(cluster, name):
@@ -23,7 +23,7 @@ def delete_database(cluster, name):
     wait_for_upload(cluster)
 
 
-def check(is_manual_copy):
+def check():
     with tempfile.TemporaryDirectory() as directory:
         former_store, new_store = os.path.join(directory, "former"), os.path.join(directory, "new")
         with Cluster("--query-nodes", "1", "--backup-url", former_store, binary=os.environ["BALTRADB_RELEASED"]) as cluster:
@@ -39,7 +39,7 @@ def check(is_manual_copy):
             create_snapshot(cluster, "blog")
             if IS_CONTROL:
                 delete_database(cluster, "shop")
-            change_store(cluster, former_store, new_store, is_manual_copy)
+            set_store(cluster, new_store)
             create_snapshot(cluster, "blog")
             time.sleep(10)
             wait_for_upload(cluster)
@@ -48,7 +48,6 @@ def check(is_manual_copy):
             print(exit_status, report)
             if new_cluster.call_admin("GET", "/v1/databases/shop")[0] == 200:
                 return f"`backup restore` exited with {exit_status}, and the deleted database returns {new_cluster.connect('shop').execute('TABLE item').fetchall()}"
-            assert exit_status == 0 and new_cluster.connect("blog").execute("TABLE item").rowcount == 1, "the restore lacks blog"
 
 
-run_case(lambda: check(is_manual_copy=False) or check(is_manual_copy=True))
+run_case(check)

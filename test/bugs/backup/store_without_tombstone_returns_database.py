@@ -1,6 +1,6 @@
 """Promise: a deleted database never returns data again.
 
-The operator copies a store with its identity but without its tombstones, against docs/operations/backup.md, and restores the copy. CONTROL=1 copies everything.
+The operator copies a store with its identity but without its tombstones, against docs/backup.md, and restores the copy. CONTROL=1 copies everything.
 """
 import os
 import shutil

@@ -1,4 +1,4 @@
-"""Promise (docs/guides/restore.md): a clone at a timestamp has the commits that were acknowledged before it.
+"""Promise (docs/restore.md): a clone at a timestamp has the commits that were acknowledged before it.
 
 `range recover` loses a commit. A clone at a time after that commit must have it or be refused, and earlier and later times must work.
 `backup restore --timestamp` must still return the commit. CONTROL=1 loses no commit.

@@ -1,4 +1,4 @@
-"""Promise (docs/operations/backup.md): an empty mount point counts as unreachable, also at the first start if release 808e25a9 has used that path.
+"""Promise (docs/backup.md): an empty mount point counts as unreachable, also at the first start if release 808e25a9 has used that path.
 
 Under 808e25a9, only the three of six storage nodes that have the only database run with `--backup-url`. All have that flag after the upgrade,
 the store's volume is not mounted, and one of the other three leads the system range. CONTROL=1 gives all nodes the flag under 808e25a9 too.

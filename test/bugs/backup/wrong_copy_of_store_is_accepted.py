@@ -1,7 +1,7 @@
 """Promise: `backup restore` returns no commit that a return to disk copies has discarded.
 
 The discarded run creates `blog` and `wiki`. After the rollback, `wiki` is created again and deleted. The operator copies the former store's history,
-against docs/operations/backup.md, and `backup restore` must not create `blog` with the discarded rows. CONTROL=1 omits the copy.
+against docs/backup.md, and `backup restore` must not create `blog` with the discarded rows. CONTROL=1 omits the copy.
 """
 import glob
 import os

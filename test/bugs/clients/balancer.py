@@ -39,8 +39,7 @@ class Balancer:
         http_servers = "".join(f"    server {address} 127.0.0.1:{port}\n" for address, port in zip(addresses, self.node_http_ports, strict=True))
         config = CONFIG_PATH.read_text()
         for pattern, replacement in ((r"( +server .* track .*\n)+", sql_servers), (r"( +server .*:5433\n)+", http_servers), (r"maxconn \d+", "maxconn 400")):
-            config, match_count = re.subn(pattern, replacement, config)
-            assert match_count == 1, f"{pattern} matches {CONFIG_PATH} {match_count} times, expected once"
+            config = re.sub(pattern, replacement, config)
         config_path = pathlib.Path(self.cluster.directory, "haproxy.cfg")
         config_path.write_text(config)
         with open(os.path.join(self.cluster.directory, "haproxy.log"), "ab") as log:

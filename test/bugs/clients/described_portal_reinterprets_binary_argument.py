@@ -1,4 +1,4 @@
-"""Promise: a binary argument keeps its described type, or the statement gets 0A000 (S5, docs/reference/sql.md).
+"""Promise: a binary argument keeps its described type, or the statement gets 0A000 (S5, docs/sql.md).
 
 The client sends Bind, Describe (portal), Flush, Execute and Sync, with a binary integer that the server has described as
 integer. The column then becomes real. The first execution gets 0A000, and the next reads the integer's bytes as a real.

@@ -1,6 +1,6 @@
 """Promise: `node drain` is permanent.
 
-A node is drained while it is down, as docs/operations/deployment.md advises for a dead machine, and then starts again with its data
+A node is drained while it is down, as docs/operations.md advises for a dead machine, and then starts again with its data
 directory. CONTROL=1 drains it while it runs.
 """
 import time

@@ -31,7 +31,7 @@ def prepare_cut(cluster, node):
 
 
 def has_taken_effect(cluster, name):
-    """Asks query node 0 in the way that docs/reference/admin-api.md and docs/guides/restore.md prescribe after a 503."""
+    """Asks query node 0 in the way that docs/admin-api.md and docs/restore.md prescribe after a 503."""
     if not IS_RESTORE:
         status = cluster.call_admin("GET", f"/v1/databases/{name}")[0]
         assert status in (200, 404), status

@@ -1,4 +1,4 @@
-"""Promise (docs/reference/schema.md): ADD COLUMN without a default needs no space.
+"""Promise (docs/schema.md): ADD COLUMN without a default needs no space.
 
 A split database uses 60% of its storage_bytes in one table. `range recover` rebuilds its home range from a survivor that lacks no commit.
 `ALTER TABLE ADD COLUMN` must then succeed, also in a clone. CONTROL=1 leaves out the recovery.

@@ -1,4 +1,4 @@
-"""Promise of docs/operations/deployment.md, "Move a node to another address": two replicas that reach each other serve their range.
+"""Promise of docs/operations.md, "Move a node to another address": two replicas that reach each other serve their range.
 
 The newest node dies, and the oldest restarts with its own data directory at the dead node's address, as with reassigned
 IP addresses. With CONTROL=1, it restarts at an unused address.

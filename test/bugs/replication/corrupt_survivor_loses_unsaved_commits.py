@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): `range recover` loses only the commits that neither a survivor nor the backup has.
+"""Promise (docs/operations.md): `range recover` loses only the commits that neither a survivor nor the backup has.
 
 The last replica of a range has a flipped bit in the database `app`, and an unsaved commit of the database `other`. CONTROL=1 flips no bit.
 """

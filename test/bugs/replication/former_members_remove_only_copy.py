@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
+"""Promise (docs/operations.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
 
 One node is down while its range splits and moves to six new nodes. All three replicas of one right side are then lost, and the node starts.
 It must keep its unsplit replica, although the two former members still run. CONTROL=1 stops those.

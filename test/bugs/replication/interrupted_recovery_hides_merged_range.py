@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): `range list --unavailable` lists what `range recover` needs, and a survivor that has missed a merge supplies its parts.
+"""Promise (docs/operations.md): `range list --unavailable` lists what `range recover` needs, and a survivor that has missed a merge supplies its parts.
 
 A node is down while its ranges merge and then move. The merged range loses all three replicas. The client of `range recover` disconnects after the first
 part. Repeating the documented steps 10 s later must recover the other parts. CONTROL=1 waits for the response.

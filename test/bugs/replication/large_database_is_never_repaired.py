@@ -1,4 +1,4 @@
-"""Promise (docs/operations/deployment.md): a dead node's replicas are rebuilt on the other nodes.
+"""Promise (docs/operations.md): a dead node's replicas are rebuilt on the other nodes.
 
 A database's uncompressed size is half of each node's disk, and a node has no replica of its home range. CONTROL=1 loads a fifth of the rows.
 """

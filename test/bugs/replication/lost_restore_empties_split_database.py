@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): `range recover` loses the commits that only the lost replicas had, and a restore is atomic.
+"""Promise (docs/operations.md): `range recover` loses the commits that only the lost replicas had, and a restore is atomic.
 
 A database spans several ranges on five nodes. One replica of its home range is down during a restore in place, and the other two are then lost.
 The rows were committed long before, and both the replaced and the restored state have all of them. So they must outlast the recovery.

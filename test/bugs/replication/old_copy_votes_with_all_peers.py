@@ -4,7 +4,7 @@ One node is down. The leader's disk is copied, more rows are committed, and the 
 starts together with the node that was down. The intact node is reachable from then on.
 
 VARIANT=last_write (default): the copy lacks one commit, and the intact node keeps running. This is the first undetected case of
-docs/internals/replication.md. VARIANT=peer_restart: the copy lacks 0.6 s of commits that the leader has reported, and the intact node is
+docs/replication.md. VARIANT=peer_restart: the copy lacks 0.6 s of commits that the leader has reported, and the intact node is
 killed and restarted too. That case is not listed. With CONTROL=1, the leader keeps its current disk.
 """
 import os

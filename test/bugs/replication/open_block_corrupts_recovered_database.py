@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): after `range recover`, open transactions run again, or get 40001. Indexes equal their tables.
+"""Promise (docs/operations.md): after `range recover`, open transactions run again, or get 40001. Indexes equal their tables.
 
 Each database has one range, and a block that has written on top of a commit which `range recover` then discards. The blocks commit afterwards.
 CONTROL=1 rolls them back.

@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): after `range recover`, open transactions run again, or get 40001.
+"""Promise (docs/operations.md): after `range recover`, open transactions run again, or get 40001.
 
 Blocks have read a commit that `range recover` then discards, in a database of one range. Each reads again, and commits. A second answer must
 equal the first. CONTROL=1 keeps the survivor running, so no commit is lost.

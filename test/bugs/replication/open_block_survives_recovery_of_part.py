@@ -1,6 +1,6 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): after `range recover`, open transactions run again, or get 40001. A restored database's sessions end.
+"""Promise (docs/operations.md): after `range recover`, open transactions run again, or get 40001. A restored database's sessions end.
 
-A range other than a database's home is recovered. A block and a READ ONLY block have read rows that `--skip-restore` discards, and read them again.
+A range other than a database's home is recovered. A block and a READ ONLY block have read rows that the recovery discards, and read them again.
 CONTROL=1 keeps the survivor running, so no commit is lost.
 """
 import itertools
@@ -13,7 +13,7 @@ from split_database_steps import create_split_database, find_nodes, make_cluster
 QUERY = "SELECT count(*) FROM item WHERE body = 'changed'"
 
 
-def check(skips_restore):
+def check():
     with make_cluster() as cluster:
         home, *others = create_split_database(cluster)
         lost_ids, replica_ids = next((pair, other) for other in others for pair in itertools.combinations(other, 2) if not set(pair) <= set(home))
@@ -25,7 +25,7 @@ def check(skips_restore):
         for begin, connection in blocks.items():
             connection.execute(begin)
             assert connection.execute(QUERY).fetchone()[0] == 60
-        recover_from_survivor(cluster, survivor, find_nodes(cluster, lost_ids), skips_restore)
+        recover_from_survivor(cluster, survivor, find_nodes(cluster, lost_ids))
         violations = []
         for begin, connection in blocks.items():
             try:
@@ -38,11 +38,10 @@ def check(skips_restore):
             except psycopg.errors.SerializationFailure:
                 print(begin, "got 40001")
             except psycopg.OperationalError as error:
-                assert not skips_restore and "the database was restored" in str(error), error
-        if not skips_restore:
-            assert cluster.connect("shop").execute(QUERY).fetchone()[0] in (0, 60)
-            assert not cluster.connect("shop").execute("SELECT FROM item WHERE id = 0").fetchall()
+                assert "the database was restored" in str(error), error
+        assert cluster.connect("shop").execute(QUERY).fetchone()[0] in (0, 60)
+        assert not cluster.connect("shop").execute("SELECT FROM item WHERE id = 0").fetchall()
         return "; ".join(violations)
 
 
-run_case(lambda: check(skips_restore=True) or check(skips_restore=False))
+run_case(check)

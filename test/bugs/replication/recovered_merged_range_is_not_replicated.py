@@ -1,4 +1,4 @@
-"""Promises D16, and (docs/runbooks/recover-lost-ranges.md) that placement adds new replicas after `range recover`.
+"""Promises D16, and (docs/operations.md) that placement adds new replicas after `range recover`.
 
 A node is down while its ranges merge and then move. The merged range loses all three replicas, and is recovered from that node, which
 gives the former right sides their old IDs. Each must get three replicas again. CONTROL=1 merges no range.

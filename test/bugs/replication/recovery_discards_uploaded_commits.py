@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): `range recover` restores a database whose backup is newer than its survivor, with its snapshots, and reports it.
+"""Promise (docs/operations.md): `range recover` restores a database whose backup is newer than its survivor, with its snapshots, and reports it.
 
 A database of several ranges returns whole, and its surviving rows stay in a suspended copy if the backup lacks a commit of theirs.
 """

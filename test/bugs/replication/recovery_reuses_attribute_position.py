@@ -1,4 +1,4 @@
-"""Promise (docs/reference/schema.md): after `range recover`, a new attribute of a composite type is NULL in every stored value, or is refused.
+"""Promise (docs/schema.md): after `range recover`, a new attribute of a composite type is NULL in every stored value, or is refused.
 
 The survivor of a split database's home range has missed ADD ATTRIBUTE and its backfill, which the other ranges keep.
 Another ADD ATTRIBUTE, or ADD COLUMN of a table whose row type is stored, follows the recovery. CONTROL=1 leaves out the lost migration.

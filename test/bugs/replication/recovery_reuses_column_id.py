@@ -1,4 +1,4 @@
-"""Promise (docs/reference/schema.md): after `range recover`, a new column is NULL in every existing row, and a new enum label is in none.
+"""Promise (docs/schema.md): after `range recover`, a new column is NULL in every existing row, and a new enum label is in none.
 
 A database spans several ranges on five nodes. The survivor of its home range has missed a migration and its backfill, which the other ranges keep.
 After the recovery, other migrations get the IDs of the lost column and label. CONTROL=1 leaves out the lost migration.

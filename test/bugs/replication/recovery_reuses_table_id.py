@@ -2,7 +2,6 @@
 
 The survivor of a split database's home range lacks a CREATE TABLE, whose rows are in a range that kept them. After the recovery,
 the next CREATE TABLE gets the same ID, and the new table returns the lost table's rows. CONTROL=1 keeps the survivor current.
-Only `--skip-restore` loses that table, because the backup has it.
 """
 import time
 
@@ -10,11 +9,11 @@ import psycopg
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from helpers import find_node, list_ranges, wait_until_replicated
-from operator_steps import recover_unavailable_ranges, unsuspend_database, wait_until_live
+from operator_steps import recover_unavailable_ranges, wait_until_live
 from split_database_steps import find_survivor_id
 
 
-def check(skips_restore):
+def check():
     with Cluster("--storage-nodes", "5", "--query-nodes", "1", "--max-range-bytes=128KiB", "--node-cpus", "1") as cluster:
         wait_until_replicated(cluster, 1)
         cluster.create_database("shop")
@@ -34,9 +33,7 @@ def check(skips_restore):
             cluster.restart_node(survivor)
         time.sleep(5)
         wait_until_live(cluster, survivor)
-        recover_unavailable_ranges(cluster, skips_restore)
-        if skips_restore:
-            unsuspend_database(cluster, "shop")
+        recover_unavailable_ranges(cluster)
         connection = cluster.connect("shop")
         try:
             connection.execute("CREATE TABLE comment (id int PRIMARY KEY, body text)")
@@ -47,4 +44,4 @@ def check(skips_restore):
             return f"a new table returned {rows}; `db check` reports {cluster.call_admin('POST', '/v1/databases/shop/check-indexes')[1]}"
 
 
-run_case(lambda: check(skips_restore=True) or check(skips_restore=False))
+run_case(check)

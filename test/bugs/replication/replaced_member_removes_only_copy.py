@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): a node that was down while a range moved away keeps its replica while the new ones do not answer.
+"""Promise (docs/operations.md): a node that was down while a range moved away keeps its replica while the new ones do not answer.
 
 A node is down during `range recover`, which that page says discards its replicas. The recovered range then loses all three replicas, and the
 node returns with the only copy. CONTROL=1 moves the range by an ordinary repair.

@@ -1,4 +1,4 @@
-"""Promise of docs/operations/deployment.md: three storage nodes survive the loss of one machine.
+"""Promise of docs/operations.md: three storage nodes survive the loss of one machine.
 
 One machine restarts with an empty disk, and fails again while its replicas are rebuilt. The other two stay up.
 With CONTROL=1, it fails after the rebuild.

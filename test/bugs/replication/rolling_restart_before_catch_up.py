@@ -1,4 +1,4 @@
-"""Promise of docs/operations/deployment.md, "Restart or upgrade": a rolling restart that waits for `baltradb status` stalls no range.
+"""Promise of docs/operations.md, "Restart or upgrade": a rolling restart that waits for `baltradb status` stalls no range.
 
 A node is down while one database writes more than the Raft log retains. After its restart, the script waits until the status
 shows no under-replicated range, and then stops the next node. With CONTROL=1, it also waits for a consistency check, which every replica must answer.

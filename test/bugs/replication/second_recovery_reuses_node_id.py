@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): `range recover` issues no node ID twice.
+"""Promise (docs/operations.md): `range recover` issues no node ID twice.
 
 The ranges are recovered from node B, and four nodes join. All stop, the ranges are recovered from the older node C, and another node joins.
 CONTROL=1 leaves out the first recovery and its nodes.

@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): `range recover` restores the commits that only the backup has, also if a node restarts during the plan.
+"""Promise (docs/operations.md): `range recover` restores the commits that only the backup has, also if a node restarts during the plan.
 
 The store blocks the reads of the plan, while the survivor's uploader has time for a base image of its outdated state. The survivor then restarts.
 CONTROL=1 neither blocks nor restarts it.

@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
+"""Promise (docs/operations.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
 
 A node is down while a range splits, and stays a voter of every part. The other two voters of a right side are lost. The node returns, and needs
 a Raft snapshot of the left side, whose new replicas lack the older log. CONTROL=1 starts the node 10 s before the loss.

@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
+"""Promise (docs/operations.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
 
 All three replicas of a right side are lost, and the other parts keep their majority. The survivor starts at once, while gossip still lists
 the lost nodes as live. This is a race. CONTROL=1 starts it 40 s later.

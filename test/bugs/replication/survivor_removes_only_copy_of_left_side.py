@@ -1,4 +1,4 @@
-"""Promise (docs/runbooks/recover-lost-ranges.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
+"""Promise (docs/operations.md): a survivor that has missed splits supplies all of its keys that have no newer survivor.
 
 All three replicas of the left side, which keeps the range ID, are lost, and the right sides keep their majority. The survivor starts 30 s later.
 CONTROL=1 loses a right side instead.

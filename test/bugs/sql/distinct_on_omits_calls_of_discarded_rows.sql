@@ -1,4 +1,4 @@
--- A difference in docs/reference/queries.md: under DISTINCT ON, a select list runs only for the returned rows.
+-- A difference in docs/queries.md: under DISTINCT ON, a select list runs only for the returned rows.
 -- Without ORDER BY, PostgreSQL evaluates a select list also for the rows that DISTINCT ON discards.
 CREATE SEQUENCE s;
 CREATE TABLE t (k int PRIMARY KEY, g int);

@@ -1,4 +1,4 @@
--- A difference in docs/reference/writes.md: a locking input returns the rows that its statement has changed, as in PostgreSQL's merge join.
+-- A difference in docs/writes.md: a locking input returns the rows that its statement has changed, as in PostgreSQL's merge join.
 -- PostgreSQL's default plan streams the locking input, which then skips the rows that the statement has changed.
 CREATE TABLE t (id int PRIMARY KEY, n int);
 INSERT INTO t SELECT i, 0 FROM generate_series(1, 6) i;

@@ -1,4 +1,4 @@
--- A difference in docs/reference/queries.md: a constant key differs from its NULL, as in PostgreSQL 18.
+-- A difference in docs/queries.md: a constant key differs from its NULL, as in PostgreSQL 18.
 -- PostgreSQL 17 ignores a constant key of grouping sets in DISTINCT and PARTITION BY, although a set makes it NULL.
 CREATE TABLE sale (region text);
 INSERT INTO sale VALUES ('a'), ('b');

@@ -1,4 +1,4 @@
--- A difference in docs/reference/queries.md: a set-returning function's arguments run first, and only the list's volatile calls run again at its end.
+-- A difference in docs/queries.md: a set-returning function's arguments run first, and only the list's volatile calls run again at its end.
 -- PostgreSQL evaluates a select list from left to right, together with the arguments of its set-returning functions.
 CREATE SEQUENCE s;
 SELECT nextval('s'), generate_series(1, nextval('s')::int % 3) FROM generate_series(1, 4);

@@ -1,6 +1,5 @@
 // Usage: node neon.js HTTP_URL
 import assert from 'node:assert/strict';
-import { once } from 'node:events';
 import { test } from 'node:test';
 import { neon, neonConfig, Pool } from '@neondatabase/serverless';
 import { eq } from 'drizzle-orm';
@@ -53,18 +52,6 @@ test('WebSocket: runs interactive transactions', async () => {
   await client.query('ROLLBACK');
   client.release();
   assert.equal((await pool.query('SELECT * FROM notes, generate_series(1, 20000)')).rowCount, 40000);
-  await pool.end();
-});
-
-test('WebSocket: receives a notification that HTTP has sent', async () => {
-  const pool = new Pool({ connectionString });
-  const client = await pool.connect();
-  await client.query('LISTEN news');
-  const received = once(client, 'notification');
-  await sql`SELECT pg_notify('news', ${'hello'})`;
-  assert.equal((await received)[0].payload, 'hello');
-  await assert.rejects(sql`LISTEN news`, { code: '0A000' });
-  client.release();
   await pool.end();
 });
 

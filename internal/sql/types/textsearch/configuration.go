@@ -1,10 +1,8 @@
 package textsearch
 
 import (
-	"cmp"
 	"slices"
 	"strings"
-	"unicode/utf8"
 
 	"github.com/blevesearch/snowballstem"
 	"github.com/blevesearch/snowballstem/english"
@@ -17,33 +15,24 @@ type Configuration struct {
 	OID       uint32
 	Name      string
 	stopWords []string // Sorted.
-	stem      func(word string) string
-	// asciiConfiguration, if set, normalizes the words that have only ASCII characters.
-	asciiConfiguration *Configuration
+	stem      func(*snowballstem.Env) bool
 }
 
 // Configurations are the supported configurations.
-var Configurations = append([]*Configuration{{OID: 3748, Name: "simple"}, englishConfiguration}, otherConfigurations...)
-
-// stemEnglish uses Snowball's Go code, so that the default configuration makes no cgo call for a word.
-func stemEnglish(word string) string {
-	environment := snowballstem.NewEnv(word)
-	english.Stem(environment)
-	return environment.Current()
-}
-
-var englishConfiguration = &Configuration{
-	OID: 13275, Name: "english", stem: stemEnglish, stopWords: strings.Fields(`
+var Configurations = []*Configuration{
+	{OID: 3748, Name: "simple"},
+	{OID: 13275, Name: "english", stem: english.Stem, stopWords: strings.Fields(`
 		a about above after again against all am an and any are as at be because been before being below between both but
 		by can did do does doing don down during each few for from further had has have having he her here hers herself him
 		himself his how i if in into is it its itself just me more most my myself no nor not now of off on once only or
 		other our ours ourselves out over own s same she should so some such t than that the their theirs them themselves
 		then there these they this those through to too under until up very was we were what when where which while who
-		whom why will with you your yours yourself yourselves`),
+		whom why will with you your yours yourself yourselves`)},
 }
 
 // unsupportedLanguages are PostgreSQL's other configurations.
-var unsupportedLanguages = strings.Fields("armenian nepali serbian turkish yiddish")
+var unsupportedLanguages = strings.Fields(`arabic armenian basque catalan danish dutch finnish french german greek hindi hungarian
+	indonesian irish italian lithuanian nepali norwegian portuguese romanian russian serbian spanish swedish tamil turkish yiddish`)
 
 // FindConfiguration returns the configuration with the OID, or nil.
 func FindConfiguration(oid uint32) *Configuration {
@@ -68,7 +57,7 @@ func ResolveConfiguration(text string) (*Configuration, error) {
 		return Configurations[index], nil
 	}
 	if slices.Contains(unsupportedLanguages, bareName) {
-		return nil, sqlstate.Unsupportedf(`text search configuration "%s"`, bareName).WithHint(`The configuration "simple" works for any language, without stemming.`)
+		return nil, sqlstate.Unsupportedf(`text search configuration "%s"`, bareName).WithHint(`Use "simple" or "english".`)
 	}
 	return nil, sqlstate.Errorf(sqlstate.UndefinedObject, `text search configuration "%s" does not exist`, name)
 }
@@ -80,14 +69,12 @@ func (c *Configuration) normalize(t token) string {
 	if t.kind != tokenWord || c.stem == nil || len(word) > maxStemmedLength {
 		return word
 	}
-	if c.asciiConfiguration != nil && utf8.RuneCountInString(t.text) == len(t.text) {
-		c = c.asciiConfiguration
-	}
 	if _, isStopWord := slices.BinarySearch(c.stopWords, word); isStopWord {
 		return ""
 	}
-	// As in PostgreSQL, a word whose stem is empty is kept.
-	return cmp.Or(c.stem(word), word)
+	environment := snowballstem.NewEnv(word)
+	c.stem(environment)
+	return environment.Current()
 }
 
 // visitLexemes calls visit with each lexeme of text and its position, which counts on from position. It returns the

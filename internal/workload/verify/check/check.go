@@ -32,7 +32,6 @@ const (
 	Pipelines       = "pipelines"
 	HTTP            = "HTTP"
 	StorageBudgets  = "storage budgets"
-	Notifications   = "notifications"
 	Commits         = "commits"
 	Errors          = "errors"
 )
@@ -63,7 +62,6 @@ var requirements = []struct {
 	{Pipelines, map[string]int{increments: 20, observations: 20}},
 	{HTTP, map[string]int{increments: 20, observations: 20, refusedPasswords: 3}},
 	{StorageBudgets, map[string]int{throttleErrors: 10, recoveries: 2, measurements: 5}},
-	{Notifications, map[string]int{increments: 10, receivedNotifications: 10}},
 	{Commits, map[string]int{committedBlocks: 100}},
 	{Errors, map[string]int{checkedErrors: 10}},
 }
@@ -73,7 +71,7 @@ var counterChecks = map[history.Scenario]string{
 	history.Counter: Counters, history.Bulk: BulkWrites, history.Load: Loads, history.Aggregates: Aggregates,
 	history.Lock: AdvisoryLocks, history.Schema: AtomicDDL, history.Throttle: Throttling,
 	history.Dump: Dumps, history.Savepoints: Savepoints, history.Queue: SkipLocked, history.Temporary: TemporaryTables,
-	history.Pipeline: Pipelines, history.HTTP: HTTP, history.Notifications: Notifications,
+	history.Pipeline: Pipelines, history.HTTP: HTTP,
 }
 
 const maxExampleCount = 3
@@ -159,8 +157,6 @@ func checkScenario(report *Report, operations []*history.Operation) {
 		checkConstraints(report.GetResult(Constraints), operations)
 	case history.Sequence:
 		checkSequence(report.GetResult(Sequences), operations)
-	case history.Notifications:
-		checkNotifications(report.GetResult(Notifications), operations)
 	case history.Deletion:
 		checkDeletion(report.GetResult(Deletion), operations)
 	case history.Restore:

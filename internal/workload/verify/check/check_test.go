@@ -165,19 +165,6 @@ func TestSequence(t *testing.T) {
 	})
 }
 
-func TestNotifications(t *testing.T) {
-	receive := func(values ...int64) operations {
-		return operations{commit(1, 2, history.Step{Action: history.ReceiveNotifications, Key: 2, LastKey: 4, Rows: [][]int64{values}})}
-	}
-	runTestCases(t, history.Notifications, []testCase{
-		{"concurrent with both ends", "", "", receive(1, 2, 3, 4, 5)},
-		{"duplicate", Notifications, "3 followed 3", receive(2, 3, 3, 4)},
-		{"gap", Notifications, "4 followed 2", receive(2, 4)},
-		{"late start", Notifications, "missing", receive(3, 4)},
-		{"early end", Notifications, "missing", receive(2, 3)},
-	})
-}
-
 func TestDeletion(t *testing.T) {
 	access, deletion := makeStep(history.Access), makeStep(history.DeleteDatabase)
 	runTestCases(t, history.Deletion, []testCase{

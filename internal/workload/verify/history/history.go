@@ -63,8 +63,6 @@ const (
 	Password    Scenario = "password"
 	Storage     Scenario = "storage"
 	Restore     Scenario = "restore"
-
-	Notifications Scenario = "notifications"
 )
 
 // Outcome is what a client knows about its operation's effect.
@@ -150,10 +148,6 @@ const (
 
 // UseReplacedPassword, in the Password scenario, sends a password after its replacement was acknowledged.
 const UseReplacedPassword Action = "use replaced password"
-
-// ReceiveNotifications, in the Notifications scenario, has a row for each received value. Those from Key to LastKey were committed while
-// the session listened.
-const ReceiveNotifications Action = "receive notifications"
 
 // Commit, in any scenario, is the COMMIT statement of a transaction block.
 const Commit Action = "commit"
