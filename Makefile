@@ -52,7 +52,7 @@ build-releases:
 	for release in $(RELEASES); do if git cat-file -e $$release; then $(MAKE) bin/baltradb-$$release || exit; fi; done
 
 # Upgrades a cluster of PREVIOUS_COMMIT, the last at the previous cluster version, under load. It is skipped in a checkout without that commit.
-PREVIOUS_COMMIT = 1d06a9a9
+PREVIOUS_COMMIT = 063643c6
 test-upgrade:
 	if git cat-file -e $(PREVIOUS_COMMIT); then $(MAKE) bin/baltradb-$(PREVIOUS_COMMIT) && \
 		go test -timeout 30m ./test/verify -run RollingUpgrade -previous-binary $(CURDIR)/bin/baltradb-$(PREVIOUS_COMMIT); fi

@@ -10,14 +10,16 @@ import (
 type Version uint32
 
 const (
-	// BaseVersion is that of a cluster without VersionsKey. Nodes below it cannot run beside this binary.
+	// BaseVersion is that of a cluster without VersionsKey.
 	BaseVersion Version = 4
+	// MinPeerVersion is the version that a binary must support to run beside this one, whichever version is active.
+	MinPeerVersion Version = 5
 	// TaggedHeaderVersion stores database headers as tagged records.
 	TaggedHeaderVersion Version = 5
 	// CompactChangeVersion adds deltas and commit IDs to the change log, and shifts to a record's undo.
 	CompactChangeVersion Version = 5
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
-	LatestVersion = TaggedHeaderVersion
+	LatestVersion Version = 6
 )
 
 // Release names the binary. The Makefile sets it.

@@ -163,8 +163,13 @@ func (e *Endpoint) sendHello(stream net.Conn, message hello) (remote versionRang
 		return remote, fmt.Errorf("%w: %w", ErrRefused, supportError)
 	} else if refusal != "" {
 		return remote, fmt.Errorf("%w: %s", ErrRefused, refusal)
+	} else if err != nil {
+		return remote, err
 	}
-	return remote, errors.Join(err, stream.SetDeadline(time.Time{}))
+	if err := e.checkVersionRange(remote); err != nil {
+		return remote, fmt.Errorf("%w: %w", ErrRefused, err)
+	}
+	return remote, stream.SetDeadline(time.Time{})
 }
 
 func (e *Endpoint) serveAccepted(accepted net.Conn) error {

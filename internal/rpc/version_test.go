@@ -45,3 +45,18 @@ func TestVersionOfAnotherClusterDoesNotEndANode(t *testing.T) {
 	require.ErrorIs(t, err, ErrRefused)
 	require.NoError(t, client.GetSupportContext().Err())
 }
+
+func TestNodeBelowMinPeerVersionIsRefusedAndKeepsRunning(t *testing.T) {
+	const olderVersion = clusterconfig.MinPeerVersion - 1
+	for _, test := range []struct{ server, client clusterconfig.Version }{
+		{clusterconfig.LatestVersion, olderVersion}, {olderVersion, clusterconfig.LatestVersion},
+	} {
+		server, target := startEchoServer(t, Config{MaxVersion: test.server})
+		client := startEndpoint(t, Config{MaxVersion: test.client})
+		_, _, err := client.dial(t.Context(), target, 0)
+		require.ErrorIs(t, err, ErrRefused)
+		require.ErrorContains(t, err, "a binary of version 4 cannot run beside")
+		require.NoError(t, client.GetSupportContext().Err())
+		require.NoError(t, server.GetSupportContext().Err())
+	}
+}
