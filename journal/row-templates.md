@@ -1,5 +1,7 @@
 # Row templates: an insert with a sequence in one request
 
+Templates were removed after they had [lost an update](bugs/row-template-widens-escalated-lock.md). The parallel confirmation of the sequence value remains.
+
 ## Problem
 
 In a block, an insert with a serial ID took three round trips: the request for the value, the leader's confirmation of that reply, and the request that locks and checks the row's keys, which contain the value.

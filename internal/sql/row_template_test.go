@@ -3,7 +3,6 @@ package sql_test
 import (
 	"context"
 	"fmt"
-	"math"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -21,21 +20,21 @@ import (
 const noteSchema = `CREATE TABLE post (id bigint PRIMARY KEY); INSERT INTO post VALUES (1), (2), (3);
 	CREATE TABLE note (id serial PRIMARY KEY, post_id bigint REFERENCES post, slug text UNIQUE, token uuid DEFAULT gen_random_uuid()); CREATE INDEX ON note (post_id)`
 
-func TestInsertWithASequenceInABlockIsOneRequest(t *testing.T) {
-	connection, sender := connectObserved(t)
-	connection.Run(noteSchema)
-	for _, prefix := range []string{"BEGIN", "BEGIN; INSERT INTO note (post_id) VALUES (1)", "BEGIN; UPDATE post SET id = id WHERE id = 1"} {
-		// A heartbeat or a report of accumulated cost can add a request.
-		leastCount := int64(math.MaxInt64)
-		for range 5 {
-			connection.Run(prefix)
-			sender.requestCount.Store(0)
-			connection.Run("INSERT INTO note (post_id) VALUES (1) RETURNING id")
-			leastCount = min(leastCount, sender.requestCount.Load())
-			connection.Run("COMMIT")
+func TestReinsertedKeyDoesNotWidenAnEscalatedLock(t *testing.T) {
+	// The index of account lies between those of job and item. The row locks of item exceed the size that escalates them.
+	const schema = `CREATE TABLE job (id serial PRIMARY KEY, name text UNIQUE); INSERT INTO job (name) VALUES ('daily');
+		CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 100);
+		CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item SELECT generate_series(1, 20000)`
+	forEachLayout(t, schema, func(t *testing.T, block, other *sqltest.Connection) {
+		for _, statement := range []string{
+			"BEGIN", "INSERT INTO job (name) VALUES ('started')", "DELETE FROM job WHERE name = 'daily'", "SELECT id FROM item FOR UPDATE",
+			"INSERT INTO job (name) VALUES ('daily')", "SELECT balance FROM account WHERE id = 1 FOR UPDATE",
+		} {
+			block.Run(statement)
 		}
-		require.EqualValues(t, 1, leastCount, prefix)
-	}
+		other.Run("SET lock_timeout = 50")
+		require.Equal(t, "55P03", other.TryRun("UPDATE account SET balance = balance + 50 WHERE id = 1"))
+	})
 }
 
 func TestInsertWithASequenceLocksAndChecksItsKeys(t *testing.T) {

@@ -146,7 +146,6 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 	isReserved = isReserved && first == cache.state.LastValue+sequence.Increment
 	details := a.getDetails()
 	details.SequenceState.LastValue, details.SequenceVersion, details.Count = first, stored.Version, allocatedCount
-	a.checkRow(advance)
 	cache.state, cache.releasableIncarnation = next, a.request.Incarnation
 	if isReserved {
 		cache.remainingCount -= allocatedCount

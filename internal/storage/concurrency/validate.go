@@ -170,6 +170,11 @@ func (a *attempt) waitForPendingKeysLocked(mutations []message.Mutation) error {
 	return nil
 }
 
+// satisfiesRequirement reports whether mutation only requires a key that p stores.
+func (p *proposal) satisfiesRequirement(mutation *message.Mutation) bool {
+	return !mutation.IsWrite && mutation.Condition == message.ConditionExists && p.isOnePhase && p.findWrite(keys.Span{Start: mutation.Key}).Value != nil
+}
+
 // maxReplacedSize bounds the values that one command moves to history, apart from the last.
 const maxReplacedSize = 4 << 20
 
