@@ -19,6 +19,8 @@ func TestOptionalImageOfASplitDatabaseHoldsBackNoChange(t *testing.T) {
 	database := newFixture(t, idleInterval).createDatabase("app")
 	database.flushChanges()
 	database.stopUploader()
+	// On a slow machine, the lag would hold back a commit, and the upload would end before it.
+	database.stoppedTime.Store(new(time.Now()))
 	database.SplitDatabase("app", keys.AppendIndexID(nil, 9))
 	for range 2 * minReplayCost / (32 << 10) {
 		database.commitRows(makeRows(8, 0, 1, makeRandomValue(32<<10)))
