@@ -146,8 +146,8 @@ func (f *fixture) RequestRateProbe() { f.uploader.Load().RequestRateProbe() }
 
 func (f *fixture) IsOtherStore(storeID uint64) bool { return f.uploader.Load().IsOtherStore(storeID) }
 
-func (f *fixture) ObserveDeletion(name string, id kv.Version) {
-	f.uploader.Load().ObserveDeletion(name, id)
+func (f *fixture) ObserveDeletion(name string, id kv.Version, state message.BackupState) {
+	f.uploader.Load().ObserveDeletion(name, id, state)
 }
 
 func (f *fixture) IsLeader([]byte) bool { return !f.isDeposed.Load() }

@@ -57,6 +57,10 @@ func (u *Uploader) measureUploads(spans []keys.Span) (control.BackupProgress, er
 			progress.Add(control.BackupProgress{RestorableTime: state.PendingTime - 1, OldestDatabase: name, PendingDatabaseCount: 1})
 		}
 	}
+	// Until the store has the tombstone, a restore returns the database without the changes that were pending at its deletion.
+	visitDeletion := func(name string, databaseID kv.Version) {
+		visitDatabase(name, u.queue.getDeletedState(databaseKey{name: name, id: databaseID}))
+	}
 	visitMissingTombstone := func(name string, _ kv.Version) {
 		progress.Add(control.BackupProgress{OldestDatabase: name, PendingDatabaseCount: 1})
 	}
@@ -64,8 +68,7 @@ func (u *Uploader) measureUploads(spans []keys.Span) (control.BackupProgress, er
 		if !u.node.IsLeader(span.Start) {
 			return progress, control.ErrNotLeader
 		}
-		// An unfinished deletion is either unacknowledged, or has its tombstone.
-		err := errors.Join(u.node.ListBackupWork(span, visitDatabase, func(string, kv.Version) {}), u.node.ListMissingTombstones(span, storeIDs, visitMissingTombstone))
+		err := errors.Join(u.node.ListBackupWork(span, visitDatabase, visitDeletion), u.node.ListMissingTombstones(span, storeIDs, visitMissingTombstone))
 		if err != nil {
 			return progress, err
 		}

@@ -44,6 +44,42 @@ func TestRestorableTimePrecedesEveryCommitThatTheStoreLacks(t *testing.T) {
 	require.ErrorIs(t, err, control.ErrNotLeader)
 }
 
+func TestRestorableTimePrecedesAnUnfinishedDeletionAndItsPendingCommits(t *testing.T) {
+	t.Parallel()
+	for _, hasPendingCommit := range []bool{true, false} {
+		database := newFixture(t, idleInterval).createDatabase("app")
+		saved := database.commitRows(makeRows(8, 0, 1, "saved"))
+		database.flushChanges()
+		database.stopUploader()
+		var unsaved pastState
+		if hasPendingCommit {
+			unsaved = database.commitRows(makeRows(8, 1, 1, "unsaved"))
+		}
+		require.NoError(t, database.DeleteDatabase(t.Context(), database.name))
+		if !hasPendingCommit {
+			unsaved = database.captureState(0)
+		}
+		for _, restorableTime := range database.measureRestorableTimes() {
+			require.GreaterOrEqual(t, restorableTime, saved.time.UnixMicro())
+			require.Less(t, restorableTime, unsaved.time.UnixMicro())
+		}
+
+		// The next leader does not know the pending time.
+		successor := NewUploader(database.config, idleInterval)
+		successor.node = database.fixture
+		successor.storeIDs.Store(database.uploader.Load().storeIDs.Load())
+		successor.ObserveLeadership(keys.ClusterSpan)
+		database.uploader.Store(successor)
+		require.Equal(t, []int64{0, 0}, database.measureRestorableTimes())
+
+		database.restartNode()
+		database.waitUntilUploaded()
+		for _, restorableTime := range database.measureRestorableTimes() {
+			require.GreaterOrEqual(t, restorableTime, unsaved.time.UnixMicro())
+		}
+	}
+}
+
 // An extent that ends with the two-phase commit makes its time the database's PendingTime.
 func TestTwoPhaseCommitIsDatedBeforeTheCommitsThatOvertakeIt(t *testing.T) {
 	t.Parallel()

@@ -6,6 +6,7 @@ import (
 	"sync"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 type jobKind uint8
@@ -54,6 +55,8 @@ type job struct {
 	hasMissedRound bool
 	// skippedRoundCount is the number of rounds for which a jobImage has waited.
 	skippedRoundCount int
+	// deletedState is the argument of Uploader.ObserveDeletion. It is zero for a deletion that a search has found.
+	deletedState message.BackupState
 	// element is set while the job is queued.
 	element *list.Element
 }
@@ -140,6 +143,24 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 	case isUrgent:
 		sendSignal(q.earlyRoundRequests)
 	}
+}
+
+func (q *jobQueue) setDeletedState(database databaseKey, state message.BackupState) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if found := q.jobs[jobKey{kind: jobDeletion, database: database}]; found != nil {
+		found.deletedState = state
+	}
+}
+
+// getDeletedState returns the zero state, that of a database that the store lacks entirely, unless this node has proposed the deletion.
+func (q *jobQueue) getDeletedState(database databaseKey) message.BackupState {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if found := q.jobs[jobKey{kind: jobDeletion, database: database}]; found != nil {
+		return found.deletedState
+	}
+	return message.BackupState{}
 }
 
 // expediteJob reports whether a job exists or may be found by a search, and has not failed since pendingTime. It does not end a batch, as an urgent job does.

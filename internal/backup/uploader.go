@@ -120,7 +120,12 @@ func (u *Uploader) ObserveChange(name string, pendingTime int64, isUrgent bool) 
 }
 
 // ObserveDeletion schedules the upload of a tombstone.
-func (u *Uploader) ObserveDeletion(name string, databaseID kv.Version) {
+func (u *Uploader) ObserveDeletion(name string, databaseID kv.Version, state message.BackupState) {
+	u.addDeletionJob(name, databaseID)
+	u.queue.setDeletedState(databaseKey{name: name, id: databaseID}, state)
+}
+
+func (u *Uploader) addDeletionJob(name string, databaseID kv.Version) {
 	u.queue.addJob(jobKey{kind: jobDeletion, database: databaseKey{name: name, id: databaseID}}, deletionLane, u.config.getTime(), false)
 }
 
@@ -256,7 +261,7 @@ func (u *Uploader) searchSpans(searchesAll bool) (err error) {
 		}
 	}
 	for _, span := range spans {
-		searchError := errors.Join(u.node.ListBackupWork(span, visitDatabase, u.ObserveDeletion), u.node.ListMissingTombstones(span, storeIDs, u.ObserveDeletion))
+		searchError := errors.Join(u.node.ListBackupWork(span, visitDatabase, u.addDeletionJob), u.node.ListMissingTombstones(span, storeIDs, u.addDeletionJob))
 		if searchError != nil {
 			u.ObserveLeadership(span)
 			err = searchError

@@ -9,7 +9,7 @@ import (
 // BackupStatus describes the backup of the whole cluster.
 type BackupStatus struct {
 	ClusterID            string      `json:"cluster_id"`
-	RestorableThrough    *time.Time  `json:"restorable_through" doc:"The store has every commit that was acknowledged by this time. Null while a range is unreported, or the store lacks a whole database or a tombstone."`
+	RestorableThrough    *time.Time  `json:"restorable_through" doc:"The store has every commit that was acknowledged, and every deletion that took effect, by this time. Null while a range is unreported, or the store lacks a whole database or an earlier leader's tombstone."`
 	PendingDatabaseCount int         `json:"pending_databases" doc:"Databases with changes that the store lacks."`
 	OldestDatabase       string      `json:"oldest_pending_database,omitempty" doc:"The database that determines restorable_through."`
 	UnreportedRangeCount int         `json:"unreported_ranges" doc:"Ranges without a leader that answers and has reached the store."`

@@ -33,8 +33,8 @@ type BackupListener interface {
 	RequestRateProbe()
 	// IsOtherStore reports whether the node's backup store is known not to have the identity storeID.
 	IsOtherStore(storeID uint64) bool
-	// ObserveDeletion reports an applied deletion.
-	ObserveDeletion(name string, databaseID kv.Version)
+	// ObserveDeletion reports an applied deletion. state describes what the store lacks until it has the tombstone.
+	ObserveDeletion(name string, databaseID kv.Version, state message.BackupState)
 }
 
 // logChangeLocked adds a command at home to its database's change log, and returns its version. The caller also holds the
@@ -98,11 +98,12 @@ func (a *attempt) describeChange(pending *proposal, version kv.Version) message.
 func (a *attempt) logDeletionLocked(pending *proposal) {
 	listener, name, databaseID := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix), a.header.GetCreationVersion()
 	writeDeletion(&a.writer, listener, a.tenant.prefix, databaseID, listener != nil || a.view.backup.StoreID != 0)
+	if listener != nil {
+		state := addPendingDeletion(a.view.backup, listener)
+		pending.reportToBackup = func() { listener.ObserveDeletion(name, databaseID, state) }
+	}
 	a.view.backup = message.BackupState{}
 	a.recordUploadLocked(newVersion)
-	if listener != nil {
-		pending.reportToBackup = func() { listener.ObserveDeletion(name, databaseID) }
-	}
 }
 
 func (v *view) reportChangeWhenApplied(pending *proposal, pendingTime int64) {

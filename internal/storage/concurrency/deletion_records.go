@@ -27,6 +27,14 @@ func writeDeletion(writer *mvcc.Writer, listener BackupListener, databasePrefix 
 	}
 }
 
+// addPendingDeletion returns state with a deletion as its last pending change.
+func addPendingDeletion(state message.BackupState, listener BackupListener) message.BackupState {
+	if state.PendingVersion == 0 {
+		state.PendingVersion, state.PendingTime = newVersion, listener.GetWallTime().UnixMicro()
+	}
+	return state
+}
+
 // checkNotDeleted refuses the creation of a database from a backup if this cluster has deleted it.
 func (a *attempt) checkNotDeleted(create *message.Create) error {
 	if create.Header.CreationVersion == 0 {
@@ -82,9 +90,10 @@ func (a *attempt) deleteAbsentDatabase() error {
 			writeDeletion(&a.writer, listener, a.tenant.prefix, id, listener != nil)
 		}
 		if listener != nil {
+			state := addPendingDeletion(message.BackupState{}, listener)
 			pending.reportToBackup = func() {
 				for _, id := range databaseIDs {
-					listener.ObserveDeletion(name, id)
+					listener.ObserveDeletion(name, id, state)
 				}
 			}
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
 )
 
@@ -31,7 +32,7 @@ func (backupListener) GetUploadRate() int64 { return 1 << 20 }
 
 func (backupListener) IsOtherStore(uint64) bool { return false }
 
-func (backupListener) ObserveDeletion(string, kv.Version) {}
+func (backupListener) ObserveDeletion(string, kv.Version, message.BackupState) {}
 
 func (c *transactionCluster) openBackupStore() (makeConfig func(*kvclient.Client) backup.Config) {
 	store, err := backup.OpenStore(context.Background(), c.t.TempDir())

@@ -2,19 +2,13 @@
 
 The store of a running cluster is copied. A commit and a deletion follow, and then `set-store --moved` with the copy. CONTROL=1 copies after them.
 """
-import datetime
 import shutil
 import tempfile
 import time
 
-from backup_helpers import run_restore, wait_for_upload
+from backup_helpers import get_restorable_time, run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from store_change import set_store
-
-
-def get_restorable_time(cluster):
-    published = cluster.call_admin("GET", "/v1/backup")[1].get("restorable_through")
-    return datetime.datetime.fromisoformat(published).timestamp() if published else 0
 
 
 def check():
