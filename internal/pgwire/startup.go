@@ -150,14 +150,12 @@ func decodeStartup(version uint32, fields fieldReader) (parameters startupParame
 			"unsupported frontend protocol %d.%d: server supports 3.0 to 3.0", version>>16, uint16(version))
 	}
 	for name := fields.readString(); name != ""; name = fields.readString() {
-		name, value := strings.Clone(name), strings.ToValidUTF8(strings.Clone(fields.readString()), "?")
+		name, value := strings.Clone(name), strings.Clone(fields.readString())
 		switch {
 		case name == "user":
-			parameters.userName = value
+			parameters.userName = strings.ToValidUTF8(value, "?")
 		case name == "database":
-			parameters.databaseName = value
-		case name == "options":
-			parameters.settings = append(ParseOptions(value), parameters.settings...)
+			parameters.databaseName = strings.ToValidUTF8(value, "?")
 		case strings.HasPrefix(name, "_pq_."):
 			parameters.unknownExtensions = append(parameters.unknownExtensions, name)
 		default:
@@ -166,25 +164,6 @@ func decodeStartup(version uint32, fields fieldReader) (parameters startupParame
 	}
 	parameters.databaseName = cmp.Or(parameters.databaseName, parameters.userName)
 	return parameters, fields.finish()
-}
-
-// optionEscapes turns an escaped space into NUL, so that it separates no words.
-var optionEscapes = strings.NewReplacer(`\\`, `\`, `\ `, "\x00")
-
-// ParseOptions returns the settings in the options parameter of a connection: "-c name=value --name=value", where a
-// backslash escapes a space. It ignores other words, such as the routing hints of hosting services.
-func ParseOptions(options string) (settings [][2]string) {
-	words := strings.Fields(optionEscapes.Replace(options))
-	for index, word := range words {
-		isOption := strings.HasPrefix(word, "-c") || strings.HasPrefix(word, "--")
-		if isOption {
-			word = word[2:]
-		}
-		if name, value, ok := strings.Cut(word, "="); ok && (isOption || index > 0 && words[index-1] == "-c") {
-			settings = append(settings, [2]string{strings.ReplaceAll(name, "-", "_"), strings.ReplaceAll(value, "\x00", " ")})
-		}
-	}
-	return settings
 }
 
 func (c *connection) sendStartupMessage(outgoing pgproto3.BackendMessage) error {

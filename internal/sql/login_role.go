@@ -44,8 +44,8 @@ func (s *Session) makeLoginSettings(schemas *catalog.Catalog, role *catalog.Role
 	if checkRole(initial) != nil { // As in PostgreSQL, a default that has become invalid is skipped.
 		initial, err = initial.With(settings.Role, settings.NoRole)
 	}
-	for i := 0; i < len(s.options.Parameters) && err == nil; i++ {
-		initial, err = initial.With(s.options.Parameters[i][0], s.options.Parameters[i][1])
+	if err == nil {
+		initial, err = initial.WithStartupParameters(s.options.Parameters)
 	}
 	if err == nil && s.options.isReadOnly {
 		initial, err = initial.With("default_transaction_read_only", "on")

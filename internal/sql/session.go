@@ -53,7 +53,7 @@ type SessionOptions struct {
 	ClientAddress string
 	// IsDisconnected, if set, is called from another goroutine during a long statement. It must not block.
 	IsDisconnected func() bool
-	// Parameters are the initial run-time parameters, as name and value.
+	// Parameters are the startup parameters as the client has sent them; see settings.Values.WithStartupParameters.
 	Parameters [][2]string
 	// IsSingleRequest is set for a session that serves one HTTP request. Its output is sent only by Flush, and it is
 	// not charged for a handshake.

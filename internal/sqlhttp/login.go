@@ -11,7 +11,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/idlesync"
 	"github.com/baltra/baltradb/internal/ingress"
-	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -29,20 +28,28 @@ type credentials struct {
 	key                              loginKey
 }
 
+// literalEscapes escapes the characters that libpq takes literally, and at which package url would drop the rest of a value.
+var literalEscapes = strings.NewReplacer(";", "%3B", "#", "%23")
+
+// parseCredentials copies the names, which caches retain, out of connectionString.
 func parseCredentials(connectionString string) (credentials, error) {
-	// The error of url.Parse is not shown, because it quotes the password.
-	address, err := url.Parse(connectionString)
+	address, err := url.Parse(literalEscapes.Replace(connectionString))
+	var query url.Values
+	if err == nil {
+		query, err = url.ParseQuery(address.RawQuery)
+	}
+	// err is not shown, because it quotes the password.
 	if err != nil || address.User == nil {
 		return credentials{}, sqlstate.Errorf(sqlstate.InvalidAuthorizationSpecification,
 			"the header Neon-Connection-String must have the form postgres://NAME:PASSWORD@HOST/NAME")
 	}
-	password, _ := address.User.Password()
-	return credentials{
-		userName: address.User.Username(), password: password,
-		databaseName: cmp.Or(strings.TrimPrefix(address.Path, "/"), address.User.Username()),
-		parameters:   pgwire.ParseOptions(address.Query().Get("options")),
-		key:          sha256.Sum256([]byte(connectionString)),
-	}, nil
+	client := credentials{userName: strings.Clone(address.User.Username()), key: sha256.Sum256([]byte(connectionString))}
+	client.databaseName = cmp.Or(strings.Clone(strings.TrimPrefix(address.Path, "/")), client.userName)
+	client.password, _ = address.User.Password()
+	for _, options := range query["options"] {
+		client.parameters = append(client.parameters, [2]string{"options", options})
+	}
+	return client, nil
 }
 
 // loginKey is the digest of a connection string.

@@ -115,7 +115,7 @@ func NewExecutor(config Config) *Executor {
 		Settings: config.Settings, Schema: config.Schema, IsReadOnly: config.IsReadOnly,
 		SessionID: uint64(config.Connection.GetBackendPID()), Terminate: e.terminate,
 	})
-	e.Compiler = compiler.New(config.Caches, config.Quotas, environment, e.Runner.Session.GetSearchPathKey, config.Connection.CheckBudget)
+	e.Compiler = compiler.New(config.Caches, config.Quotas, environment, config.Connection.CheckBudget)
 	return e
 }
 

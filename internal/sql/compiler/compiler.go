@@ -40,8 +40,6 @@ type Compiler struct {
 	caches      *Caches
 	quotas      *Quotas
 	environment *exec.Environment
-	// getSearchPathKey identifies environment.SearchPath.
-	getSearchPathKey func() string
 	// checkBudget precedes the work of a cache miss.
 	checkBudget func() error
 	// lastQuery and lastPlan spare the lookups of consecutive messages, and hold what is too large for the caches.
@@ -50,8 +48,8 @@ type Compiler struct {
 }
 
 // New returns the compiler of a session.
-func New(caches *Caches, quotas *Quotas, environment *exec.Environment, getSearchPathKey func() string, checkBudget func() error) *Compiler {
-	return &Compiler{caches: caches, quotas: quotas, environment: environment, getSearchPathKey: getSearchPathKey, checkBudget: checkBudget}
+func New(caches *Caches, quotas *Quotas, environment *exec.Environment, checkBudget func() error) *Compiler {
+	return &Compiler{caches: caches, quotas: quotas, environment: environment, checkBudget: checkBudget}
 }
 
 // ReleaseLargeEntries keeps an idle session from retaining a large tree or plan.

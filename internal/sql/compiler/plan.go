@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"hash/maphash"
 	"sync/atomic"
+	"unsafe"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -70,10 +71,11 @@ func (g Signature) ResolveTypes(schema *catalog.Catalog) ([]*types.Type, error) 
 	return resolved, nil
 }
 
-// planKey holds every input of a plan. It names no tenant, so databases with equal catalogs share their plans.
+// planKey holds, with the search path, every input of a plan, each in a field of its own. It names no tenant, so databases with
+// equal catalogs share their plans.
 type planKey struct {
 	catalogHash    catalog.Hash
-	searchPath     string
+	access         catalog.Access
 	text           string
 	statementIndex int
 	signature      Signature
@@ -82,24 +84,35 @@ type planKey struct {
 
 // cachedPlan is an *exec.Statement, or a compiled routine.
 type cachedPlan struct {
-	key   planKey
-	hash  uint64
-	value any
+	key        planKey
+	searchPath catalog.SearchPath
+	hash       uint64
+	value      any
 	// size grows while a routine's statements are planned.
 	size atomic.Int64
+}
+
+func (p *cachedPlan) hasInputs(key planKey, searchPath catalog.SearchPath) bool {
+	return p != nil && p.key == key && p.searchPath.Equal(searchPath)
 }
 
 // loadPlan returns the cached value for key, in the session's catalog and search path, or builds it. textHash covers
 // the text and the statement index. build also returns the value's size.
 func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cachedPlan) (any, int, error)) (any, error) {
-	key.catalogHash, key.searchPath = c.environment.Catalog.GetHash(), c.getSearchPathKey()
-	if c.lastPlan != nil && c.lastPlan.key == key {
+	key.catalogHash, key.access = c.environment.Catalog.GetHash(), c.environment.Access
+	searchPath := c.environment.SearchPath
+	if c.lastPlan.hasInputs(key, searchPath) {
 		return c.lastPlan.value, nil
 	}
 	hash := textHash ^ binary.LittleEndian.Uint64(key.catalogHash[:]) ^
-		maphash.Comparable(cache.Seed, planKey{searchPath: key.searchPath, signature: key.signature, isCursor: key.isCursor})
-	cached, found := c.caches.plans.Get(hash)
-	if !found || cached.key != key {
+		maphash.Comparable(cache.Seed, planKey{access: key.access, signature: key.signature, isCursor: key.isCursor})
+	keySize := len(key.text) + len(key.signature)
+	for _, name := range searchPath.Schemas {
+		hash = maphash.Comparable(cache.Seed, [2]uint64{hash, maphash.String(cache.Seed, name)})
+		keySize += int(unsafe.Sizeof(name)) + len(name)
+	}
+	cached, _ := c.caches.plans.Get(hash)
+	if !cached.hasInputs(key, searchPath) {
 		if !isExemptQuery(key.text) {
 			c.environment.Meter.NameStatement(key.text)
 			if err := c.checkBudget(); err != nil {
@@ -108,14 +121,13 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cach
 		}
 		c.caches.planCount.Inc()
 		c.environment.Meter.ExpectColdCode()
-		cached = &cachedPlan{key: key, hash: hash}
+		cached = &cachedPlan{key: key, searchPath: searchPath, hash: hash}
 		value, size, err := build(cached)
 		if err != nil {
 			return nil, err
 		}
 		cached.value = value
-		size += len(key.text) + len(key.searchPath) + len(key.signature)
-		c.caches.plans.Put(&c.quotas.plan, hash, cached, int(cached.size.Add(int64(size))))
+		c.caches.plans.Put(&c.quotas.plan, hash, cached, int(cached.size.Add(int64(keySize+size))))
 	}
 	c.lastPlan = cached
 	return cached.value, nil

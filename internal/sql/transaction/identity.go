@@ -2,7 +2,6 @@ package transaction
 
 import (
 	"cmp"
-	"strconv"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/settings"
@@ -31,7 +30,7 @@ func (s *SessionState) SwapDefiner(roleOID catalog.OID) (previous catalog.OID) {
 	previous, s.current.definerOID = s.current.definerOID, roleOID
 	s.applied.state.definerOID = roleOID
 	if s.applyAccess() {
-		s.applied.searchPathKey = s.applySearchPath()
+		s.applySearchPath()
 	}
 	return previous
 }
@@ -58,13 +57,4 @@ func (s *SessionState) applyAccess() bool {
 	previous := environment.Access
 	environment.Access = catalog.Access{RoleOID: cmp.Or(s.current.definerOID, roleOID), RejectsPolicies: values.RejectsPolicies}
 	return environment.Access != previous
-}
-
-// addAccessToKey returns a key that differs for each value of access.
-func addAccessToKey(searchPathKey string, access catalog.Access) string {
-	if access == (catalog.Access{RoleOID: catalog.UserRoleOID}) {
-		return searchPathKey
-	}
-	suffix := strconv.AppendBool(strconv.AppendUint(make([]byte, 0, 16), uint64(access.RoleOID), 10), access.RejectsPolicies)
-	return searchPathKey + "\xff" + string(suffix)
 }

@@ -3,7 +3,6 @@ package transaction
 import (
 	"context"
 	"slices"
-	"strings"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -49,8 +48,6 @@ type stateVersion struct {
 type appliedState struct {
 	state  stateVersion
 	schema *schema.Snapshot
-	// searchPathKey identifies environment.SearchPath and environment.Access.
-	searchPathKey string
 }
 
 // GetSettings returns the run-time parameters in effect.
@@ -91,9 +88,6 @@ func (r *Runner) SetReadOnly(isReadOnly bool) error {
 	return nil
 }
 
-// GetSearchPathKey returns a string that identifies the environment's search path and role.
-func (s *SessionState) GetSearchPathKey() string { return s.applied.searchPathKey }
-
 // applyState derives the execution environment from current and schema.
 func (s *SessionState) applyState() {
 	if s.current == s.applied.state && s.schema == s.applied.schema {
@@ -122,19 +116,18 @@ func (s *SessionState) applyState() {
 	}
 	environment.Identity = s
 	s.applyAccess()
-	s.applied = appliedState{s.current, s.schema, s.applySearchPath()}
+	s.applySearchPath()
+	s.applied = appliedState{s.current, s.schema}
 }
 
 // applySearchPath replaces "$user" only if that schema exists, so that tenants normally have equal search paths.
-func (s *SessionState) applySearchPath() (key string) {
+func (s *SessionState) applySearchPath() {
 	const userSchema = "$user"
-	path, key := s.current.settings.SearchPath, s.current.settings.SearchPathText
-	access := s.environment.Access
+	path, access := s.current.settings.SearchPath, s.environment.Access
 	userName := catalog.RoleNames{Catalog: s.environment.Catalog, DatabaseName: s.database.Name}.GetName(access.RoleOID)
 	if index := slices.Index(path, userSchema); index >= 0 && s.environment.Catalog.FindSchema(userName) != nil {
 		path = slices.Clone(path)
 		path[index] = userName
-		key = "\x00" + strings.Join(path, "\x00")
 	} else if index >= 0 {
 		path = slices.Concat(path[:index], path[index+1:])
 	}
@@ -142,7 +135,6 @@ func (s *SessionState) applySearchPath() (key string) {
 	if access.RoleOID == catalog.RevokedRoleOID {
 		s.environment.SearchPath.RoleOID = 0 // So that its statements fail for lack of a privilege, and not of a name.
 	}
-	return addAccessToKey(key, access)
 }
 
 // commitChanges makes the transaction's settings and temporary objects the session's.
