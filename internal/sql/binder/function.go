@@ -56,6 +56,7 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 		args[i] = b.Coerce(arg, call.ArgumentTypes[i])
 	}
 	b.recordVolatility(s, call.Function.Volatility)
+	b.HasStatefulCalls = b.HasStatefulCalls || plan.IsStateful(call.Function)
 	if site.Name == "currval" || site.Name == "lastval" {
 		b.observeWriterSequences()
 	}

@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
@@ -94,18 +95,19 @@ type rowBatcher struct {
 	nextRowCount int
 	isExhausted  bool
 
-	// A batch has one row if a set function must see the writes that its caller makes for the previous row. That
-	// function is either part of node, or the one whose query node belongs to. So must a lock that refuses written rows.
-	execution        *execution
-	node             plan.Node
-	hasObservingCall bool
+	// A batch has one row if node can observe what the statement does for the previous row, or the reverse. That holds under
+	// plan.Binding.HasStatefulCalls, for a lock that refuses written rows, and in a set function whose caller writes a table of node.
+	execution   *execution
+	node        plan.Node
+	isSingleRow bool
 }
 
-func (e *execution) newRowBatcher(input plan.Node, columns []plan.ColumnID) rowBatcher {
+// newRowBatcher returns a batcher of input. evaluated is input, or its consumer if that also evaluates expressions ahead.
+func (e *execution) newRowBatcher(input, evaluated plan.Node, columns []plan.ColumnID) rowBatcher {
 	previousCallCount := e.observingCallCount
 	built := e.build(input)
-	return rowBatcher{input: built, columns: columns, rows: e.newTransientRowBuffer(len(columns)),
-		execution: e, node: input, hasObservingCall: e.observingCallCount > previousCallCount}
+	return rowBatcher{input: built, columns: columns, rows: e.newTransientRowBuffer(len(columns)), execution: e, node: evaluated,
+		isSingleRow: e.observingCallCount > previousCallCount || e.binding.HasStatefulCalls && plan.GetPlanVolatility(evaluated) != builtins.Immutable}
 }
 
 func (b *rowBatcher) open(rowGoal int) error {
@@ -121,7 +123,7 @@ func (b *rowBatcher) open(rowGoal int) error {
 func (b *rowBatcher) fill(visit func() error) (bool, error) {
 	b.rows.reset()
 	b.position = 0
-	if b.hasObservingCall || b.execution.scansCallerTable(b.node) {
+	if b.isSingleRow || b.execution.scansCallerTable(b.node) {
 		b.nextRowCount = 1
 	}
 	for !b.isExhausted && b.rows.rowCount < b.nextRowCount && b.rows.memory.size < maxBatchSize {
@@ -165,10 +167,9 @@ type lookupJoin struct {
 
 func (e *execution) buildLookupJoin(node *plan.LookupJoin) operator {
 	inner := node.Inner
-	o := &lookupJoin{kind: node.Kind, outer: e.newRowBatcher(node.Outer, node.OuterColumns), inner: e.buildScan(inner),
+	o := &lookupJoin{kind: node.Kind, outer: e.newRowBatcher(node.Outer, node, node.OuterColumns), inner: e.buildScan(inner),
 		innerColumns: append(slices.Clip(inner.Columns), inner.KeyColumn, inner.ValueColumn),
 		statistics:   e.getStatistics(inner)}
-	o.outer.node = node
 	if node.Kind == plan.JoinSemi || node.Kind == plan.JoinAnti {
 		o.memo = e.newMatchMemo(inner)
 	}

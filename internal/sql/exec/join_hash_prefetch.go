@@ -29,7 +29,7 @@ type hashPrefetcher struct {
 
 // prefetchProbes returns input itself unless the probes are registers of it, and reading ahead has no effect.
 func (e *execution) prefetchProbes(input operator, columns []plan.ColumnID, probes []*plan.Expr, index *rowIndex) operator {
-	if !e.isReadOnly() || len(probes) == 0 {
+	if !e.isReadOnly() || e.binding.HasStatefulCalls || len(probes) == 0 {
 		return input
 	}
 	o := &hashPrefetcher{execution: e, input: input, index: index, keyWidth: len(probes)}

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -36,7 +37,8 @@ func (e *execution) newMatchMemo(node plan.Node) *matchMemo {
 		node = limit.Input
 	}
 	inner, isScan := node.(*plan.Scan)
-	if !isScan || !inner.IsCorrelated || inner.IsPointLookup() || inner.Filter == nil || inner.Filter.IsVolatile() {
+	if !isScan || !inner.IsCorrelated || inner.IsPointLookup() || inner.Filter == nil || inner.Filter.IsVolatile() ||
+		e.binding.HasStatefulCalls && plan.GetPlanVolatility(inner) != builtins.Immutable {
 		return nil
 	}
 	structure := inner.GetStructure()

@@ -33,7 +33,7 @@ func (e *execution) buildLockRows(node *plan.LockRows) operator {
 		}
 		return &writtenRowFilter{e.build(node.Input), e, node}
 	}
-	o := &lockRows{execution: e, node: node, input: e.newRowBatcher(node.Input, node.Columns)}
+	o := &lockRows{execution: e, node: node, input: e.newRowBatcher(node.Input, node.Input, node.Columns)}
 	if node.ProtectedFieldIDs != nil {
 		o.keyPredicate = fields.MakePredicate(fields.AppendProgram(nil, nil, fields.Projection{FieldIDs: node.ProtectedFieldIDs}), true)
 	}

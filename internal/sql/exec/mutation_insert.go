@@ -134,7 +134,8 @@ func (o *insertOperator) next() (bool, error) {
 
 func (o *insertOperator) startBatch() error {
 	o.nextOrdinal = 0
-	isSingleRow := o.execution.statement.CallsUserFunctions || o.node.CallsSequenceFunctions || o.canUpdateLockedRows()
+	statement := o.execution.statement
+	isSingleRow := statement.CallsUserFunctions || statement.HasStatefulCalls || o.node.CallsSequenceFunctions || o.canUpdateLockedRows()
 	if err := o.batch.fill(o.writer, o.node.DefaultPositions, isSingleRow, o.readRow); err != nil || o.conflicts == nil {
 		return err
 	}

@@ -27,7 +27,7 @@ func (e *execution) getLookahead(node *plan.Lookahead) *lookahead {
 
 func (e *execution) buildLookahead(node *plan.Lookahead) operator {
 	o := e.getLookahead(node)
-	o.rowBatcher = e.newRowBatcher(node.Input, node.Columns)
+	o.rowBatcher = e.newRowBatcher(node.Input, node.Input, node.Columns)
 	return o
 }
 

@@ -101,6 +101,9 @@ type Binding struct {
 	LockedTables []*catalog.Table
 	// CallsUserFunctions is set if there is a call of a user-defined function.
 	CallsUserFunctions bool
+	// HasStatefulCalls is set if a called function IsStateful. Each row must then reach its consumer before an expression that is
+	// not immutable is evaluated for the next, and a result that depends on run-time parameters lasts only until they change.
+	HasStatefulCalls bool
 	// HasPolicies is set if row-level security applies to one of Tables.
 	HasPolicies bool
 	// CanWrite is set if Query.CanWrite is at any level.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
@@ -47,6 +48,8 @@ type joinPlanner struct {
 	items      []*joinItem
 	conditions []*plan.Expr
 	filters    []joinFilter
+	// volatileFilters apply once the items that they read are joined, as in PostgreSQL, and so once for each row of those.
+	volatileFilters []joinFilter
 	// startCounter is set if a buffered item is volatile and correlated.
 	startCounter plan.ColumnID
 	// deferredTarget, unless nil, is joined after the lateral items.
@@ -81,8 +84,10 @@ func (p *planner) planFrom(from *plan.Source, r request) path {
 	for _, condition := range j.conditions {
 		columns := condition.CollectColumns().Intersect(outputs)
 		switch {
-		case condition.IsVolatile():
+		case condition.IsVolatile() && (columns.IsEmpty() || from.Kind == plan.SourceTable):
 			volatile = append(volatile, condition)
+		case condition.IsVolatile():
+			j.volatileFilters = append(j.volatileFilters, joinFilter{condition, columns})
 		case columns.IsEmpty():
 			oneTime = append(oneTime, condition)
 		case !j.addSemiJoin(condition) && !j.convertToAntiJoin(condition):
@@ -166,6 +171,11 @@ func (j *joinPlanner) listFilters(item *joinItem, outer partialJoin) []*plan.Exp
 	return conditions
 }
 
+// listVolatileFilters is listFilters for volatileFilters.
+func (j *joinPlanner) listVolatileFilters(item *joinItem, outerOutputs plan.ColumnSet) []*plan.Expr {
+	return j.listFilters(item, partialJoin{outputs: outerOutputs, filters: j.volatileFilters})
+}
+
 // chooseOrder tries the most promising items first, extends each order greedily, and returns the cheapest plan.
 func (j *joinPlanner) chooseOrder() path {
 	var starts []partialJoin
@@ -179,6 +189,10 @@ func (j *joinPlanner) chooseOrder() path {
 	starts = slices.DeleteFunc(starts, func(start partialJoin) bool { return start.node == nil })
 	if deferring, _ := plan.Partition(starts, j.defersTarget); len(deferring) > 0 {
 		starts = deferring
+	}
+	// An inner item repeats its volatile filter for each outer row, so only a selective item may precede it.
+	if selective, _ := plan.Partition(starts, j.isSelective); len(selective) > 0 && len(j.volatileFilters) > 0 {
+		starts = selective
 	}
 	getCost := func(candidate partialJoin) float64 {
 		return candidate.estimateCost(j.request, j.request.getStartCount())
@@ -202,6 +216,10 @@ func (j *joinPlanner) chooseOrder() path {
 	return best.path
 }
 
+func (j *joinPlanner) isSelective(start partialJoin) bool {
+	return start.hasFilteredStart || stopsEarly(start.path, j.request)
+}
+
 // start plans item as the outermost input. The joins above it preserve its order.
 func (j *joinPlanner) start(item *joinItem) partialJoin {
 	r := j.request
@@ -214,6 +232,11 @@ func (j *joinPlanner) start(item *joinItem) partialJoin {
 	// A subquery that runs for each row stays above the scan, where its lookups can be batched.
 	var subqueries []*plan.Expr
 	subqueries, r.filters = plan.Partition(r.filters, func(filter *plan.Expr) bool { return hasSubqueryReading(filter, item.outputs) })
+	volatile := j.listVolatileFilters(item, nil)
+	if item.source.Kind != plan.SourceTable && len(subqueries) == 0 {
+		// The source may contain a join.
+		r.filters, volatile = append(r.filters, volatile...), nil
+	}
 	result := j.planSource(item.source, r)
 	if r.isRestarted && item.source.CollectOuterColumns().IsEmpty() && !item.source.IsVolatile() {
 		buffered := j.planBuffered(item, r, result, true)
@@ -223,7 +246,8 @@ func (j *joinPlanner) start(item *joinItem) partialJoin {
 	}
 	result.isOrdered = result.isOrdered && providesOrder
 	result.addFilters(subqueries)
-	return partialJoin{result, item.outputs, remaining, j.filters, len(r.filters)+len(subqueries) > 0}
+	result.addFilters(volatile)
+	return partialJoin{result, item.outputs, remaining, j.filters, len(r.filters)+len(subqueries)+len(volatile) > 0}
 }
 
 func (j *joinPlanner) listOtherItems(item *joinItem) (others []*joinItem, outputs plan.ColumnSet) {
@@ -312,6 +336,7 @@ func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 		result = j.tryRightHash(outer, item, filters, result, readsWholeTable)
 	}
 	result.addFilters(laterFilters)
+	result.addFilters(j.listVolatileFilters(item, outer.outputs))
 	return result
 }
 
@@ -383,7 +408,8 @@ func (j *joinPlanner) followsForeignKey(node plan.Node) bool {
 // tryRightHash returns the join that buffers the outer rows instead of a whole table, if that is cheaper than current.
 func (j *joinPlanner) tryRightHash(outer partialJoin, item *joinItem, filters []*plan.Expr, current path, readsWholeTable bool) path {
 	kind, isSupported := map[plan.JoinKind]plan.JoinKind{plan.JoinInner: plan.JoinInner, plan.JoinLeft: plan.JoinRight}[item.kind]
-	if !isSupported || item.source.Kind != plan.SourceTable || item.source.Table.Primary == nil {
+	if !isSupported || item.source.Kind != plan.SourceTable || item.source.Table.Primary == nil ||
+		j.HasStatefulCalls && plan.GetPlanVolatility(outer.node) == builtins.Volatile {
 		return current
 	}
 	local, correlated := splitLocalFilters(item, filters)

@@ -286,12 +286,7 @@ func (j *joinPlanner) classifyStarts(starts []partialJoin, best partialJoin) {
 	if len(j.items) < 2 || best.rowCount <= 1 {
 		return
 	}
-	var selective []partialJoin
-	for _, start := range starts {
-		if start.hasFilteredStart || stopsEarly(start.path, j.request) {
-			selective = append(selective, start)
-		}
-	}
+	selective, _ := plan.Partition(starts, j.isSelective)
 	// One row's identifier reaches the other tables through their join conditions.
 	followsOneRow := slices.ContainsFunc(selective, func(start partialJoin) bool { return start.rowCount <= 1 }) &&
 		!slices.ContainsFunc(selective, func(start partialJoin) bool { return start.rowCount > 1 && !selectsByIdentifier(start.node) })

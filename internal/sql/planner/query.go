@@ -234,7 +234,7 @@ func (q *queryPlanner) translate(expr *plan.Expr) *plan.Expr {
 	outputs := plan.NewColumnSet(plan.ListProjectionColumns(q.pendingTargets)...)
 	translated := expr.Rewrite(func(node *plan.Expr) *plan.Expr {
 		for _, target := range q.pendingTargets {
-			if node.Kind == plan.ExprColumn && node.Column == target.Column && !target.Expr.ContainsKind(plan.ExprSubquery) {
+			if node.Kind == plan.ExprColumn && node.Column == target.Column && !target.Expr.ContainsKind(plan.ExprSubquery) && !target.Expr.IsVolatile() {
 				return target.Expr
 			}
 		}
@@ -247,7 +247,7 @@ func (q *queryPlanner) translate(expr *plan.Expr) *plan.Expr {
 		}
 		return size > maxPushedFilterSize || node.Kind == plan.ExprWindow || node.Kind == plan.ExprSetFunction
 	})
-	if isUnsuitable || translated.IsVolatile() || translated.CollectColumns().Intersects(outputs) {
+	if isUnsuitable || translated.CollectColumns().Intersects(outputs) {
 		return nil
 	}
 	return translated
@@ -270,13 +270,20 @@ func (q *queryPlanner) pushFilters(filters []*plan.Expr) (pushed, remaining []*p
 	for _, filter := range filters {
 		translated := q.translate(filter)
 		dependsOnRow := func(keys []*plan.Expr) bool { return !isDeterminedBy(query, translated, keys) }
-		if translated == nil || slices.ContainsFunc(groupings, dependsOnRow) {
+		if translated == nil || translated.IsVolatile() && !q.acceptsVolatileFilters() || slices.ContainsFunc(groupings, dependsOnRow) {
 			remaining = append(remaining, filter)
 		} else {
 			pushed = append(pushed, plan.SplitConjunction(translated)...)
 		}
 	}
 	return pushed, remaining
+}
+
+// acceptsVolatileFilters reports whether the query has one row for each row of its FROM clause, so that PostgreSQL merges it into its consumer.
+func (q *queryPlanner) acceptsVolatileFilters() bool {
+	query := q.query
+	return !query.IsGrouped() && !query.Distinct && !query.HasLockingClause &&
+		len(query.DistinctOn)+len(query.Windows)+len(query.SetFunctions)+len(query.OrderBy) == 0
 }
 
 // isDeterminedBy reports whether expr reads the query's rows only through keys.
@@ -298,7 +305,7 @@ func isDeterminedBy(q *plan.Query, expr *plan.Expr, keys []*plan.Expr) bool {
 func (q *queryPlanner) translateOrder(order []plan.SortKey) []plan.SortKey {
 	var translated []plan.SortKey
 	for _, key := range order {
-		if key.Expr = q.translate(key.Expr); key.Expr == nil {
+		if key.Expr = q.translate(key.Expr); key.Expr == nil || key.Expr.IsVolatile() {
 			return nil
 		}
 		translated = append(translated, key)
