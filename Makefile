@@ -55,7 +55,7 @@ build-releases:
 PREVIOUS_COMMIT = 063643c6
 test-upgrade:
 	if git cat-file -e $(PREVIOUS_COMMIT); then $(MAKE) bin/baltradb-$(PREVIOUS_COMMIT) && \
-		go test -timeout 30m ./test/verify -run RollingUpgrade -previous-binary $(CURDIR)/bin/baltradb-$(PREVIOUS_COMMIT); fi
+		go test -timeout 30m ./test/verify -run 'RollingUpgrade|MixedBinaries' -previous-binary $(CURDIR)/bin/baltradb-$(PREVIOUS_COMMIT); fi
 
 bin/baltradb-%:
 	source=$$(mktemp -d) && git archive $* | tar -x -C $$source && go -C $$source build -trimpath -o $(CURDIR)/$@ ./cmd/baltradb && rm -r $$source

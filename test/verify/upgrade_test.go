@@ -14,40 +14,52 @@ import (
 
 var previousBinary = flag.String("previous-binary", "", "path of a binary of the previous cluster version")
 
-// Storage nodes change their binary while clients run, and no statement may fail. A query node that stops closes its sessions,
-// so query nodes change theirs between rounds.
-func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
+func getPreviousBinary(t *testing.T) string {
 	if *previousBinary == "" {
 		t.Skip("-previous-binary is not set; run make test-upgrade")
 	}
+	return *previousBinary
+}
+
+// replaceBinary restarts nodes one at a time, as docs/upgrades.md says.
+func replaceBinary(t *testing.T, cluster *harness.Cluster, binary string, nodes ...*devcluster.Node) {
+	for _, node := range nodes {
+		node.Stop()
+		node.Command[0] = binary
+		cluster.Restart(t, node)
+		harness.WaitUntil(t, "the replicas have caught up", func() bool {
+			status, err := cluster.Admin.GetStatus(harness.NewContext(t))
+			return err == nil && status.UnderReplicatedRangeCount+status.UnavailableRangeCount == 0
+		})
+	}
+}
+
+// Storage nodes change their binary while clients run, and no statement may fail. A query node that stops closes its sessions,
+// so query nodes change theirs between rounds.
+func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
+	previous := getPreviousBinary(t)
 	exits := make(chan *devcluster.Node, 16)
 	cluster := harness.StartCluster(t, harness.Options{
-		Executable: *previousBinary, StorageFlags: []string{"--max-range-bytes=512KiB"},
+		Executable: previous, StorageFlags: []string{"--max-range-bytes=512KiB"},
 		OnExit: func(node *devcluster.Node, _ error) { exits <- node },
 	})
 	currentBinary := harness.GetExecutable(t)
-	replaceBinary := func(binary string, nodes ...*devcluster.Node) {
+	replaceUnderLoad := func(binary string, nodes ...*devcluster.Node) {
 		for _, node := range nodes {
 			time.Sleep(recoveryDuration)
-			node.Stop()
-			node.Command[0] = binary
-			cluster.Restart(t, node)
-			harness.WaitUntil(t, "the replicas have caught up", func() bool {
-				status, err := cluster.Admin.GetStatus(harness.NewContext(t))
-				return err == nil && status.UnderReplicatedRangeCount+status.UnavailableRangeCount == 0
-			})
+			replaceBinary(t, cluster, binary, node)
 		}
 	}
 	workload := newRecorder(t, cluster, cluster.GetManifest().SQLAddresses, expectNoFaults)
-	workload.recordRound(func() { replaceBinary(currentBinary, cluster.StorageNodes...) })
-	replaceBinary(currentBinary, cluster.QueryNodes[0])
+	workload.recordRound(func() { replaceUnderLoad(currentBinary, cluster.StorageNodes...) })
+	replaceUnderLoad(currentBinary, cluster.QueryNodes[0])
 	_, err := cluster.RunCommand(t, "upgrade", "finalize")
 	require.ErrorContains(t, err, "the upgrade is incomplete")
 	workload.recordRound(func() {
-		replaceBinary(*previousBinary, cluster.StorageNodes...)
-		replaceBinary(currentBinary, cluster.StorageNodes...)
+		replaceUnderLoad(previous, cluster.StorageNodes...)
+		replaceUnderLoad(currentBinary, cluster.StorageNodes...)
 	})
-	replaceBinary(currentBinary, cluster.QueryNodes[1])
+	replaceUnderLoad(currentBinary, cluster.QueryNodes[1])
 	report := workload.recordRound(func() {
 		harness.WaitUntil(t, "no node blocks the finalization", func() bool {
 			status, err := cluster.Admin.GetUpgradeStatus(harness.NewContext(t))
@@ -57,7 +69,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, clusterconfig.LatestVersion, status.ActiveVersion)
 		// The restarts make the nodes read the new formats from their disks.
-		replaceBinary(currentBinary, cluster.StorageNodes...)
+		replaceUnderLoad(currentBinary, cluster.StorageNodes...)
 	})
 	for round := 1; round < maxRoundCount && report.IsInconclusive(); round++ {
 		report = workload.recordRound(func() { time.Sleep(2 * faultDuration) })
@@ -70,7 +82,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 
 	for _, node := range []*devcluster.Node{cluster.QueryNodes[1], cluster.StorageNodes[0]} {
 		node.Stop()
-		node.Command[0] = *previousBinary
+		node.Command[0] = previous
 		require.NoError(t, node.Start())
 		harness.WaitUntil(t, node.Name+" exits", func() bool { return !node.IsRunning() })
 		require.Contains(t, node.ReadLogTail(5), clusterconfig.ErrBinaryTooOld.Error())
