@@ -39,7 +39,8 @@ func TestProxyHeaderPrecedesStartup(t *testing.T) {
 	config, err := pgconn.ParseConfig(sqltest.StartNode(t).CreateDatabase("shop"))
 	require.NoError(t, err)
 	for header, expectedCode := range map[string]string{
-		signature + "\x21\x11\x00\x0c\x0a\x00\x00\x01\x0a\x00\x00\x02\x80\x00\x17\x70": "",
+		signature + "\x21\x11\x00\x0c\x0a\x00\x00\x01\x0a\x00\x00\x02\x80\x00\x17\x70": "28000",
+		signature + "\x21\x11\x00\x0c\x7f\x00\x00\x01\x0a\x00\x00\x02\x80\x00\x17\x70": "",
 		signature + "\x20\x00\x00\x00":           "",
 		signature + "\x21\x21\x00\x01\x00":       "",
 		signature + "\x21\x11\xff\xff":           "08P01",

@@ -51,8 +51,10 @@ type connection struct {
 	// certificateHash is nil unless the transport supports channel binding.
 	certificateHash []byte
 	isTunnel        bool
-	input           inputBuffer
-	idleReader      rawio.IdleReader
+	// hasRemoteProxySource is set if the PROXY header names a client address that is not loopback.
+	hasRemoteProxySource bool
+	input                inputBuffer
+	idleReader           rawio.IdleReader
 	// session is nil until the client has authenticated. publishedSession is the same, for other goroutines.
 	session          *sql.Session
 	publishedSession atomic.Pointer[sql.Session]

@@ -38,6 +38,7 @@ func (c *connection) readProxyHeader() error {
 	fields.readBytes(addressSize + 2)
 	if destinationPort := fields.readUnsigned(2); isTCP && !fields.hasFailed {
 		c.ticket.SetOrigin(source, uint16(destinationPort))
+		c.hasRemoteProxySource = !source.IsLoopback()
 	}
 	return nil
 }

@@ -137,7 +137,8 @@ func (c *connection) checkTransport() error {
 		return newFatalError(sqlstate.CannotConnectNow, "the database system is shutting down")
 	}
 	address, _ := c.socket.RemoteAddr().(*net.TCPAddr)
-	if c.transport != c.socket || c.isTunnel || c.server.options.AllowPlaintext || address != nil && address.IP.IsLoopback() {
+	isLocal := address != nil && address.IP.IsLoopback() && !c.hasRemoteProxySource
+	if c.transport != c.socket || c.isTunnel || c.server.options.AllowPlaintext || isLocal {
 		return nil
 	}
 	return newFatalError(sqlstate.InvalidAuthorizationSpecification, "connections from other hosts require TLS").

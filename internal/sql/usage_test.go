@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -33,4 +34,18 @@ func TestRetryIsAttributedToRepeatedStatement(t *testing.T) {
 	}
 	require.EqualValues(t, 1, usages[expensive].ExecutionCount)
 	require.Greater(t, usages[expensive].RequestUnits, 3*usages[cheap].RequestUnits)
+}
+
+func TestUsageHasNoPassword(t *testing.T) {
+	node := sqltest.StartNode(t)
+	app := sqltest.Connect(t, node.CreateDatabase("shop"))
+	app.Run("CREATE ROLE app LOGIN PASSWORD 'secret'")
+	app.Run("SELECT 1; alter user app password E'secret'")
+	app.Run("DO $$ DECLARE value text := 'secret'; BEGIN EXECUTE format('ALTER ROLE app PASSWORD %L', value); END $$")
+	var texts []string
+	for _, usage := range node.ListExpensiveStatements("shop") {
+		texts = append(texts, usage.Text)
+	}
+	require.Subset(t, texts, []string{"CREATE ROLE app LOGIN PASSWORD '...'", "alter user app password '...'", "DO '...'"})
+	require.NotContains(t, strings.Join(texts, " "), "secret")
 }

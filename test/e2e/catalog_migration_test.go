@@ -85,3 +85,20 @@ func TestFormat1SearchIndexesNeedReindex(t *testing.T) {
 	requireSearch("title LIKE '%second%'", "Inverted Index Scan", 2)
 	require.Zero(t, harness.QueryValue[int](t, connection, "SELECT count(*) FROM baltradb_check_indexes()"))
 }
+
+func TestFirstRoleCannotCallUpgradedDefiner(t *testing.T) {
+	archive, err := zip.OpenReader("testdata/format-1-overloads.zip")
+	require.NoError(t, err)
+	defer archive.Close()
+	cluster := harness.StartCluster(t, harness.Options{StorageNodeCount: 1, QueryNodeCount: 1, InitialFiles: archive})
+	connection := connectToURI(t, adminapi.MakeConnectionURI(cluster.QueryNodes[0].Address, storedDatabaseName, storedDatabasePassword))
+	harness.Execute(t, connection, `
+		ALTER FUNCTION get_default_fee SECURITY DEFINER;
+		CREATE FUNCTION get_one() RETURNS int SECURITY DEFINER RETURN 1;
+		CREATE ROLE anon`)
+	const query = "SELECT has_function_privilege('anon', $1, 'EXECUTE')"
+	require.False(t, harness.QueryValue[bool](t, connection, query, "get_default_fee(numeric)"))
+	require.True(t, harness.QueryValue[bool](t, connection, query, "get_one()"))
+	harness.Execute(t, connection, "GRANT EXECUTE ON FUNCTION get_default_fee TO PUBLIC; DROP ROLE anon; CREATE ROLE anon")
+	require.True(t, harness.QueryValue[bool](t, connection, query, "get_default_fee(numeric)"))
+}

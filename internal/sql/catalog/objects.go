@@ -43,6 +43,8 @@ type Header struct {
 	ACLs []StoredACL
 	// ownerOID is 0 for the default that GetOwner returns.
 	ownerOID OID
+	// recordsRevocations is set for a new function; see Function.MayLackRevocation.
+	recordsRevocations bool
 	// unknownFields holds the tagged fields of later releases.
 	unknownFields []taggedField
 }

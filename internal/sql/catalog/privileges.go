@@ -116,10 +116,21 @@ func (h *Header) SetACL(scope ACLScope, items ACL) {
 	}
 }
 
+// RemoveDroppedColumnACLs removes the lists of the columns that t no longer has.
+func (t *Table) RemoveDroppedColumnACLs() {
+	t.ACLs = slices.DeleteFunc(slices.Clone(t.ACLs), func(stored StoredACL) bool {
+		return stored.Kind == ACLColumn && !slices.ContainsFunc(t.Columns, func(column Column) bool { return column.ID == stored.ColumnID })
+	})
+}
+
+// MayLackRevocation reports whether f can date from storage format 3 or earlier, which acknowledged REVOKE without storing it.
+func (f *Function) MayLackRevocation() bool { return !f.recordsRevocations && len(f.ACLs) == 0 }
+
 // InitializePrivileges sets the owner and the list of a new object.
 func (c *Catalog) InitializePrivileges(object Object, ownerOID OID) {
 	header, kind := object.GetHeader(), GetACLKind(object)
 	header.SetOwner(ownerOID)
+	header.recordsRevocations = kind == ACLFunction
 	defaults := ACLScope{Kind: kind, CreatorOID: ownerOID}
 	items := c.GetDatabase().GetACL(defaults)
 	if schema := c.GetSchema(header.SchemaOID); schema != nil {

@@ -152,6 +152,8 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 	decoder.decodeTaggedFields(object, fields)
 	if table, ok := object.(*Table); ok {
 		table.record = record
+		// 063643c6 has kept such lists.
+		table.RemoveDroppedColumnACLs()
 	}
 	if decoder.err == nil {
 		decoder.err = c.deriveFields(object)

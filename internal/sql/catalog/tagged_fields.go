@@ -13,7 +13,8 @@ const (
 	aclsTag = iota + 1
 	ownerTag
 	rowSecurityTag
-	lastKnownTag = rowSecurityTag
+	recordsRevocationsTag
+	lastKnownTag = recordsRevocationsTag
 )
 
 type taggedField struct {
@@ -38,6 +39,8 @@ func findFieldCoder(object Object, tag uint32) (code func(*coder), isSet bool) {
 	case tag == rowSecurityTag && isTable:
 		return table.codeRowSecurity, table.ForcesRowSecurity ||
 			slices.ContainsFunc(table.Policies, func(policy *Policy) bool { return len(policy.RoleOIDs) > 0 && !policy.isOwnerOnly() })
+	case tag == recordsRevocationsTag:
+		return func(c *coder) { c.codeFlags(&header.recordsRevocations) }, header.recordsRevocations
 	}
 	return nil, false
 }

@@ -39,7 +39,7 @@ type Statement struct {
 	index int
 	// Hash identifies the query and the index.
 	Hash uint64
-	// Text is the statement's part of the query; Summary is a bounded copy.
+	// Text is the statement's part of the query; Summary is a bounded copy without passwords.
 	Text, Summary string
 	Node          *pg.Node
 	// Command is the first word of the tag if the executor runs the statement, and empty for a utility statement.
@@ -111,10 +111,29 @@ func (s *Statement) CanEndFailure() bool {
 }
 
 // summarizeText returns a bounded copy of a statement's text, which does not retain the query's.
+// A password can be anywhere in the body of a routine, so a text that mentions one loses all strings.
 func summarizeText(text string) string {
 	const maxSummarySize = 1 << 10
 	text = strings.TrimSpace(text)
+	if strings.Contains(strings.ToLower(text), "password") {
+		text = redactStrings(text, maxSummarySize)
+	}
 	return strings.Clone(strings.ToValidUTF8(text[:min(len(text), maxSummarySize)], ""))
+}
+
+// redactStrings replaces the string constants of text. It can omit what follows the first minSize bytes of the result.
+func redactStrings(text string, minSize int) string {
+	var redacted strings.Builder
+	lexer, end := parser.NewLexer(text), 0
+	for token := lexer.Next(); token.Kind != parser.TokenEnd && redacted.Len() < minSize; token = lexer.Next() {
+		redacted.WriteString(text[end:token.Start])
+		end = token.Start + len(token.Text)
+		if token.Kind == parser.TokenString || token.Kind == parser.TokenSpecialString {
+			token.Text = "'...'"
+		}
+		redacted.WriteString(token.Text)
+	}
+	return redacted.String()
 }
 
 func getCommand(source *pg.Node) string {

@@ -113,6 +113,7 @@ func (t *tableEditor) removeParts(deletions *deletionSet) error {
 		return deletions.contains(catalog.Dependency{OID: table.OID, ColumnID: column.ID})
 	})
 	if len(table.Columns) < len(old.Columns) {
+		table.RemoveDroppedColumnACLs()
 		if err := t.checkRowTypeNotStored("drop a column of", deletions); err != nil {
 			return err
 		}

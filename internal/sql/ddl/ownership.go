@@ -186,18 +186,48 @@ func (e *executor) dropOwned(statement *pg.DropOwnedStmt) error {
 		return err
 	}
 	for object := range catalog.IterateObjects[catalog.Object](e.Catalog) {
-		if err := edit(e, object, func(object catalog.Object) error { removeRoleReferences(object, roleOIDs); return nil }); err != nil {
+		if err := edit(e, object, func(object catalog.Object) error {
+			removeRoleReferences(object, roleOIDs)
+			return e.revokeAllPrivileges(object, roleOIDs)
+		}); err != nil {
 			return err
 		}
 	}
 	return e.removeMemberships(func(m catalog.Membership) bool { return slices.Contains(roleOIDs, m.GrantorOID) })
 }
 
+// revokeAllPrivileges is REVOKE ALL ... CASCADE by the current user, so what other grantors have granted stays.
+func (e *executor) revokeAllPrivileges(object catalog.Object, roleOIDs []catalog.OID) error {
+	header, scope := object.GetHeader(), catalog.ACLScope{Kind: catalog.GetACLKind(object)}
+	for _, roleOID := range roleOIDs {
+		if roleOID == header.GetOwner() || !slices.ContainsFunc(header.ACLs, func(stored catalog.StoredACL) bool {
+			return stored.CreatorOID == 0 && containsRole(stored.Items, roleOID)
+		}) {
+			continue
+		}
+		change := privilegeChange{
+			executor: e, statement: &pg.GrantStmt{Behavior: pg.DropBehavior_DROP_CASCADE},
+			grantees: []catalog.OID{roleOID}, privileges: scope.Kind.GetPrivileges(),
+		}
+		if err := change.applyToObject(object, scope); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func containsRole(items catalog.ACL, roleOID catalog.OID) bool {
+	return slices.ContainsFunc(items, func(item catalog.ACLItem) bool { return item.Grantee == roleOID || item.Grantor == roleOID })
+}
+
+// removeRoleReferences removes roleOIDs from default privileges and policies.
 func removeRoleReferences(object catalog.Object, roleOIDs []catalog.OID) {
 	header, isRemoved := object.GetHeader(), func(oid catalog.OID) bool { return slices.Contains(roleOIDs, oid) }
 	for _, stored := range header.ACLs {
-		ownerOID := cmp.Or(stored.CreatorOID, header.GetOwner())
-		items := slices.DeleteFunc(slices.Clone(stored.Items), func(item catalog.ACLItem) bool { return isRemoved(item.Grantee) && item.Grantee != ownerOID })
+		if stored.CreatorOID == 0 {
+			continue
+		}
+		items := slices.DeleteFunc(slices.Clone(stored.Items), func(item catalog.ACLItem) bool { return isRemoved(item.Grantee) })
 		if isRemoved(stored.CreatorOID) {
 			items = header.MakeInitialACL(stored.ACLScope)
 		}
@@ -237,8 +267,7 @@ func (e *executor) describeRoleReferences(object catalog.Object, roleOID catalog
 	if header.GetOwner() == roleOID {
 		add("owner of ", header.OID)
 	} else if slices.ContainsFunc(header.ACLs, func(stored catalog.StoredACL) bool {
-		return stored.CreatorOID == roleOID ||
-			slices.ContainsFunc(stored.Items, func(item catalog.ACLItem) bool { return item.Grantee == roleOID || item.Grantor == roleOID })
+		return stored.CreatorOID == roleOID || containsRole(stored.Items, roleOID)
 	}) {
 		add("privileges for ", header.OID)
 	}

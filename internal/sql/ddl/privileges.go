@@ -53,7 +53,7 @@ func (e *executor) alterDefaultPrivileges(statement *pg.AlterDefaultPrivilegesSt
 		return sqlstate.Errorf(sqlstate.InvalidGrantOperation, "cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS")
 	}
 	for _, name := range catalog.GetStrings(options["schemas"]) {
-		oid, err := e.resolveUserSchema(name)
+		oid, err := resolveUnowned(e, func() (catalog.OID, error) { return e.resolveUserSchema(name) })
 		if err != nil {
 			return err
 		}
@@ -87,6 +87,29 @@ func (e *executor) changePrivileges(statement *pg.GrantStmt, oids []catalog.OID,
 		if err := edit(e, object, func(object catalog.Object) error { return change.applyToObject(object, scope) }); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// restrictUpgradedDefiners precedes the creation of a role. If that is the first, no role can depend on the EXECUTE of PUBLIC yet,
+// so it is withheld from each SECURITY DEFINER function whose revocation may be lost.
+func (e *executor) restrictUpgradedDefiners() error {
+	if slices.ContainsFunc(e.Catalog.ListRoles(), func(role *catalog.Role) bool { return role.OID >= catalog.FirstUserOID }) {
+		return nil
+	}
+	scope := catalog.ACLScope{Kind: catalog.ACLFunction}
+	for function := range catalog.IterateObjects[*catalog.Function](e.Catalog) {
+		if !function.SecurityDefiner || !function.MayLackRevocation() {
+			continue
+		}
+		if err := edit(e, function, func(function *catalog.Function) error {
+			publicItem := catalog.ACLItem{Grantee: catalog.PublicRoleOID, Grantor: function.GetOwner(), Privileges: scope.Kind.GetPrivileges()}
+			function.SetACL(scope, function.GetACL(scope).Revoke(publicItem))
+			return nil
+		}); err != nil {
+			return err
+		}
+		e.addWarning(`roles need GRANT EXECUTE on the SECURITY DEFINER function "%s", because an earlier release may have discarded its REVOKE`, function.Name)
 	}
 	return nil
 }

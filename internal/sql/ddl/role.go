@@ -101,6 +101,9 @@ func (e *executor) createRole(statement *pg.CreateRoleStmt) error {
 	if err := cmp.Or(e.setRoleAttributes("create", role, statement.Options), e.checkNewRoleName(role.Name)); err != nil {
 		return err
 	}
+	if err := e.restrictUpgradedDefiners(); err != nil {
+		return err
+	}
 	role.OID = e.editor.AllocateOIDs(0, 1)
 	role.Members = []catalog.Membership{{MemberOID: e.Access.RoleOID, GrantorOID: catalog.SystemRoleOID, Options: catalog.OptionAdmin}}
 	selfGrant := catalog.Membership{MemberOID: e.Access.RoleOID, GrantorOID: e.Access.RoleOID}
