@@ -124,8 +124,9 @@ func (e *Executor) executeSet(node *pg.VariableSetStmt) (string, error) {
 }
 
 func (e *Executor) resetSetting(node *pg.VariableSetStmt) error {
-	if node.Name == settings.SessionAuthorization {
-		return e.assignSessionUser(e.getSessionUserName(), node.IsLocal)
+	if settings.NormalizeName(node.Name) == settings.SessionAuthorization {
+		// As in PostgreSQL, this implies RESET ROLE.
+		return e.assignSetting(settings.Role, e.resetSettings.RoleName, node.IsLocal)
 	}
 	text, _ := e.resetSettings.Get(node.Name)
 	return e.assignSetting(node.Name, text, node.IsLocal)
