@@ -169,7 +169,12 @@ func TestCursorThatFailsToOpenReleasesItsRows(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	app := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20, Registerer: registry}).CreateDatabase("shop"))
 	const query = `SELECT CASE WHEN g <= 70 THEN repeat('x', 100000 + g) ELSE ROW(ROW(ROW(repeat('"', 200000 + g))))::text END FROM generate_series(1, 71) g`
-	for _, text := range []string{"DECLARE c CURSOR WITH HOLD FOR " + query, "DO $$ DECLARE c CURSOR FOR " + query + "; BEGIN OPEN c; END $$"} {
+	for _, text := range []string{
+		"DECLARE c CURSOR WITH HOLD FOR " + query,
+		"DO $$ DECLARE c CURSOR FOR " + query + "; BEGIN OPEN c; MOVE ALL IN c; END $$",
+		// OPEN computes the rows of a stable query only if that reads a system relation.
+		"DO $$ DECLARE c CURSOR FOR " + query + " WHERE EXISTS (TABLE pg_am); BEGIN OPEN c; END $$",
+	} {
 		require.Equal(t, "53200", app.TryRun(text))
 		require.Less(t, getMetric(t, registry, "memory_bytes"), float64(4<<20), text)
 	}

@@ -28,7 +28,7 @@ Such a cursor is computed twice, and repeats its notices. Of 288 combinations of
 Two give `0A000`. In the third, the rows had no effect when they were fetched, and have none at `COMMIT`. A change of a setting or of `currval` alone does not cause the switch.
 
 **Fourth version.** Both now give `0A000` (test/bugs/sql/held_cursor_ignores_later_session_state). `DECLARE` records the settings that the query reads by name, the time zone, `currval` and `lastval`.
-A later `FETCH` or `COMMIT` fails if one differs and the cursor has not ended, so an unrelated `SET` has no effect. Other settings that functions read implicitly are not recorded.
+A later `FETCH` or `COMMIT` fails if one differs and the cursor has not ended, so an unrelated `SET` has no effect. So are [the role and the `search_path`](definer-cursor-runs-as-owner.md), but no other setting that functions read implicitly.
 If a scrollable cursor's functions use a changed table after its first row, `COMMIT` computes the fetched rows again in a third execution, and fails if they now have an effect.
 
 **Attempt, undone.** A change of the settings caused the switch, and so did any effect if the functions used no table. That corrected a cursor that had not moved. One that had moved got `0A000`, also

@@ -77,7 +77,7 @@ func (e *Executor) materializeVolatileCursor(cursor *portal.Portal, query *pg.No
 			return err
 		}
 	}
-	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.Cursors.GetEffectCount)
+	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.Cursors.GetEffectCount, e.environment.GetComparableIdentity)
 	return nil
 }
 
@@ -113,6 +113,9 @@ func (e *Executor) materializeBeforeFetch(cursor *portal.Portal) error {
 	defer func() { e.environment.SessionReads = nil }()
 	if cursor.Compiled.Volatility != builtins.Immutable {
 		e.recordSettingRead("timezone") // Casts and date functions read it without its name.
+	}
+	if cursor.Compiled.ReadsFilteredRelation() {
+		e.environment.RecordRoleRead()
 	}
 	err := e.materializeCursor(cursor)
 	cursor.WatchSession(reads.Watch())
@@ -245,8 +248,12 @@ func (e *Executor) closeCursor(name string) (string, error) {
 
 // The cursors that PL/pgSQL opens are portals of the session, so a function can return one to the client.
 
-func (h *host) OpenCursor(name string, columns []plan.Column, fill func(addRow func([]types.Datum) error) error) (string, error) {
-	return h.addRoutineCursor(name, columns, portal.Execution{}, func(cursor *portal.Portal) error {
+func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error) {
+	return h.addRoutineCursor(name, statement.Columns, portal.Execution{}, func(cursor *portal.Portal) error {
+		if statement.CallsSessionFunctions() || statement.ReadsFilteredRelation() {
+			access := h.environment.Access
+			cursor.WatchSession(func() bool { return h.environment.Access != access })
+		}
 		return cursor.Materialize(h.environment.Meter.GetMemoryAccount(), fill)
 	})
 }
@@ -255,7 +262,7 @@ func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows 
 	return h.addRoutineCursor(name, statement.Columns, portal.Execution{Compiled: statement, Cursor: rows}, func(cursor *portal.Portal) error {
 		if isBuffered {
 			// With a constant effect count, a repeated fetch returns the buffered row.
-			cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 })
+			cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 }, h.environment.GetComparableIdentity)
 		}
 		return nil
 	})

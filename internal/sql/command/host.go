@@ -23,7 +23,7 @@ type host Executor
 func (h *host) GetDatabaseName() string { return h.database.Name }
 
 func (h *host) GetUserName() string {
-	(*Executor)(h).recordSettingRead(settings.Role)
+	h.environment.RecordRoleRead()
 	return h.environment.GetRoleNames().GetName(h.environment.Access.RoleOID)
 }
 
@@ -76,6 +76,7 @@ func (h *host) GetStorageSize() (int64, error) {
 
 func (h *host) LoadPlan(key string, size int, build func(entry any) (any, error)) (any, error) {
 	h.Runner.RecordRoutineCall()
+	h.environment.RecordIdentityRead()
 	return h.Compiler.LoadRoutine(key, size, build)
 }
 

@@ -1,8 +1,10 @@
 package exec
 
 import (
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -18,6 +20,33 @@ func (e *Environment) CheckPrivilege(object catalog.Object, privileges catalog.P
 	return e.Catalog.CheckPrivilege(e.Access.RoleOID, object, privileges)
 }
 
+// checkExecute accepts a dropped function, which its call reports.
+func (e *Environment) checkExecute(roleOID, functionOID catalog.OID) error {
+	if function := e.Catalog.GetFunction(functionOID); function != nil {
+		return e.Catalog.CheckPrivilege(roleOID, function, catalog.PrivilegeExecute)
+	}
+	return nil
+}
+
+// authorizeCall requires EXECUTE on a user-defined function. As in PostgreSQL, a query has the privileges of the role that
+// has started it, whichever role fetches its rows.
+func (e *execution) authorizeCall(call *builtins.Call) error {
+	if e.skipsExecuteCheck {
+		return nil
+	} else if e.statement == nil {
+		return e.environment.checkExecute(e.environment.Access.RoleOID, call.Function.OID)
+	}
+	return e.environment.checkExecute(e.startRoleOID, call.Function.OID)
+}
+
+// callUserFunction is Routines.CallFunction after authorizeCall.
+func (e *execution) callUserFunction(call *builtins.Call, args []types.Datum) (types.Datum, error) {
+	if err := e.authorizeCall(call); err != nil {
+		return types.Null, err
+	}
+	return e.environment.Routines.CallFunction(e.environment, call, args)
+}
+
 // SwitchToOwner makes the owner of object the current user, who cannot use SET ROLE, until the returned function is called.
 func (e *Environment) SwitchToOwner(object catalog.Object) (restore func()) {
 	previous := e.Identity.SwapDefiner(object.GetHeader().GetOwner())
@@ -30,6 +59,8 @@ type Identity interface {
 	SwapDefiner(roleOID catalog.OID) catalog.OID
 	// GetSessionRole returns session_user.
 	GetSessionRole() catalog.OID
+	// GetSettings returns the run-time parameters in effect.
+	GetSettings() *settings.Values
 }
 
 // GetViewer returns the recipient of the errors that report a violated constraint.

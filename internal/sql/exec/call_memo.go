@@ -53,7 +53,7 @@ func (e *execution) compileUserCall(expr *plan.Expr) func(*builtins.Context, []t
 	// A standalone expression has no snapshot of its own.
 	if call.Function.Volatility == builtins.Volatile || e.statement == nil || e.skipsCaching || slices.ContainsFunc(expr.Args, hasAnonymousRecords) {
 		return func(_ *builtins.Context, args []types.Datum) (types.Datum, error) {
-			return e.environment.Routines.CallFunction(e.environment, call, args)
+			return e.callUserFunction(call, args)
 		}
 	}
 	memo := &callMemo{call: call, isCorrelated: expr.Contains((*plan.Expr).IsRegister), memory: memoryCharge{execution: e}}
@@ -105,7 +105,7 @@ func (m *callMemo) callFunction(_ *builtins.Context, args []types.Datum) (types.
 			return types.Null, errDeferredRead
 		}
 	}
-	result, err := environment.Routines.CallFunction(environment, m.call, args)
+	result, err := e.callUserFunction(m.call, args)
 	if environment.calls.effectCount != before.effectCount {
 		return result, err
 	}

@@ -80,6 +80,7 @@ func GetEnvironment(ctx *builtins.Context) *Environment {
 	environment, _ := ctx.Host.(*Environment)
 	if environment != nil && environment.CatalogObserver != nil {
 		environment.CatalogObserver.ReadCatalog()
+		environment.RecordIdentityRead()
 	}
 	return environment
 }
@@ -94,8 +95,8 @@ type SystemTables interface {
 }
 
 // Routines runs user-defined functions. The function is the *catalog.Function in call.Function.Definition, and args
-// has one value per input parameter, with defaults filled in and variadic arguments packed. The caller has handled
-// the NULL arguments of a strict function. Neither method retains args.
+// has one value per input parameter, with defaults filled in and variadic arguments packed. The caller has checked
+// EXECUTE, and handled the NULL arguments of a strict function. Neither method retains args.
 type Routines interface {
 	// CallFunction runs a function that returns one value, which is a record if there are several OUT parameters.
 	CallFunction(environment *Environment, call *builtins.Call, args []types.Datum) (types.Datum, error)

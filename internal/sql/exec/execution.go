@@ -34,6 +34,8 @@ type execution struct {
 	parameters []types.Datum
 	// lockedTables are those whose rows the plan changes or locks after a scan.
 	lockedTables []*catalog.Table
+	// skipsExecuteCheck is set if the caller authorizes the calls of user-defined functions.
+	skipsExecuteCheck bool
 
 	// These are set from attach until detach.
 	environment *Environment
@@ -42,6 +44,8 @@ type execution struct {
 	// literalLocation and literalTime are the time zone and the transaction time with which the statement was parsed.
 	literalLocation *time.Location
 	literalTime     int64
+	// startRoleOID was the current user at attach.
+	startRoleOID catalog.OID
 	// savepoint hides the statement's own writes from its reads.
 	savepoint kv.Savepoint
 	// candidatesSeenAt is kv.ReadOptions.SeenAt.
@@ -82,6 +86,7 @@ func (e *execution) initialize(binding *plan.Binding) {
 func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	e.environment, e.context, e.meter = environment, &environment.Context, environment.Meter
 	e.literalLocation, e.literalTime = environment.Location, environment.TransactionTime
+	e.startRoleOID = environment.Access.RoleOID
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
 	}

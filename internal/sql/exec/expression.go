@@ -67,19 +67,20 @@ func isInvariant(expr *plan.Expr) bool {
 }
 
 // compileInvariant evaluates expr on first use, so that an error is raised only if the expression is reached. It
-// evaluates expr again after a setting has changed, on which a STABLE function can depend.
+// evaluates expr again after a setting or the current user has changed, on which a STABLE function can depend.
 func (e *execution) compileInvariant(expr *plan.Expr) evaluator {
 	e.skipsCaching = true
 	evaluate := e.compileOperation(expr)
 	e.skipsCaching = false
 	var value types.Datum
 	var settingsVersion uint64
+	var access catalog.Access
 	isKnown := false
 	e.addCloser(func() { value, isKnown = types.Null, false })
 	return func() (_ types.Datum, err error) {
-		if !isKnown || settingsVersion != e.environment.SettingsVersion {
+		if !isKnown || settingsVersion != e.environment.SettingsVersion || access != e.environment.Access {
 			value, err = evaluate()
-			isKnown, settingsVersion = err == nil, e.environment.SettingsVersion
+			isKnown, settingsVersion, access = err == nil, e.environment.SettingsVersion, e.environment.Access
 		}
 		return value, err
 	}

@@ -105,6 +105,9 @@ func (f *tableFunction) open() error {
 	case !call.Function.AcceptsNull && hasNull(args):
 		return nil
 	case isUserFunction(call):
+		if err := e.authorizeCall(call); err != nil {
+			return err
+		}
 		if f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList); err != nil {
 			return err
 		} else if f.suspended != nil {

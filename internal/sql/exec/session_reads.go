@@ -1,5 +1,12 @@
 package exec
 
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+)
+
 // SessionReads holds the parts of a session's state that a query has read, each with the function that returns its current,
 // comparable value.
 type SessionReads map[any]func() any
@@ -18,4 +25,40 @@ func (r SessionReads) Watch() (hasChanged func() bool) {
 		}
 		return false
 	}
+}
+
+// RecordRoleRead adds the current user to SessionReads.
+func (e *Environment) RecordRoleRead() {
+	if e.SessionReads != nil {
+		e.SessionReads[&e.Access] = func() any { return e.Access }
+	}
+}
+
+// RecordIdentityRead adds the current user and the search_path to SessionReads, for code that resolves names.
+func (e *Environment) RecordIdentityRead() {
+	if e.SessionReads != nil {
+		e.SessionReads[&e.SearchPath] = e.GetComparableIdentity
+	}
+}
+
+// GetComparableIdentity returns a value that differs for each current user and search_path.
+func (e *Environment) GetComparableIdentity() any {
+	return [2]any{e.Access, e.Identity.GetSettings().SearchPathText}
+}
+
+// CallsSessionFunctions reports whether s calls a function that can read the role or the settings of the session.
+func (s *Statement) CallsSessionFunctions() bool {
+	return s.Volatility != builtins.Immutable || s.CallsUserFunctions
+}
+
+// ReadsSystemRelation reports whether s reads a relation of pg_catalog or information_schema.
+func (s *Statement) ReadsSystemRelation() bool {
+	return slices.ContainsFunc(s.Tables, func(table *catalog.Table) bool { return table.Kind == catalog.KindSystem })
+}
+
+// ReadsFilteredRelation reports whether s reads a system relation whose rows can depend on the current user.
+func (s *Statement) ReadsFilteredRelation() bool {
+	return slices.ContainsFunc(s.Tables, func(table *catalog.Table) bool {
+		return table.Kind == catalog.KindSystem && (table.SchemaOID == catalog.InformationSchemaOID || table.Name == "pg_stat_activity")
+	})
 }

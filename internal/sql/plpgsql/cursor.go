@@ -126,16 +126,19 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 }
 
 // createCursor computes all rows of planned, so that the cursor can move backward and outlive a transaction, unless
-// the computation of a row that is never fetched could have a side effect.
+// the computation of a row that is never fetched could have a side effect, or a row could depend on the role or the settings
+// at its FETCH. A stable query of a system relation is also computed now, because it must not see later schema changes.
 func (f *frame) createCursor(name string, planned *query, parameters []types.Datum) (string, error) {
-	if planned.Volatility == builtins.Volatile && !planned.ModifiesData {
+	isVolatile := planned.Volatility == builtins.Volatile
+	readsSession := !isVolatile && planned.CallsSessionFunctions() && !planned.ReadsSystemRelation()
+	if (isVolatile || readsSession) && !planned.ModifiesData {
 		rows, err := f.startQuery(planned, parameters)
 		if err != nil {
 			return "", err
 		}
-		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, !planned.LocksRows && f.canEndTransaction())
+		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, !planned.LocksRows && (readsSession || f.canEndTransaction()))
 	}
-	return f.runtime.host.OpenCursor(name, planned.Columns, func(addRow func([]types.Datum) error) error {
+	return f.runtime.host.OpenCursor(name, planned.Statement, func(addRow func([]types.Datum) error) error {
 		_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
 		return err
 	})

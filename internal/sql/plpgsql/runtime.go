@@ -44,7 +44,7 @@ type Host interface {
 	ReleaseSavepoint(savepoint any)
 	// OpenCursor creates a cursor of the session from the rows that fill adds, and returns its name, which it generates
 	// if name is empty.
-	OpenCursor(name string, columns []plan.Column, fill func(addRow func([]types.Datum) error) error) (string, error)
+	OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error)
 	// OpenStreamingCursor is OpenCursor for a cursor that takes over rows. It moves only forward unless isBuffered is set.
 	OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool) (string, error)
 	MoveCursor(request *pg.FetchStmt) (CursorPosition, error)
@@ -164,9 +164,6 @@ func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Cal
 	bound, _ := call.Function.Definition.(*catalog.Function)
 	function, err := findCurrentFunction(environment, bound)
 	if err != nil {
-		return nil, err
-	}
-	if err := environment.CheckPrivilege(function, catalog.PrivilegeExecute); err != nil {
 		return nil, err
 	}
 	if function.ReturnType.Is(types.Trigger) {

@@ -22,6 +22,9 @@ type scrollState struct {
 	// getEffectCount is set from MaterializeLazily until Persist, and returned startEffectCount at first.
 	getEffectCount   func() int
 	startEffectCount int
+	// getIdentity is set from MaterializeLazily until Persist. It returned rowIdentity for the rows after outdatedRowCount.
+	getIdentity func() any
+	rowIdentity any
 	// hasEffects is set once the computation of a row has had one.
 	hasEffects bool
 	// outdatedRowCount is the number of first rows that PostgreSQL may compute again, with another result.
@@ -100,6 +103,7 @@ func (p *Portal) computeRows(position int64) error {
 		return nil
 	}
 	p.HasFailed = true
+	scroll.markRowsOfOtherIdentity()
 	previousEffectCount := scroll.getEffectCount()
 	for scroll.source != nil && int64(len(scroll.rows)) < position {
 		row, err := scroll.source.NextRow()
@@ -119,13 +123,23 @@ func (p *Portal) computeRows(position int64) error {
 // Whether PostgreSQL calls a volatile function again for the same row depends on its plan. These errors replace the cases
 // in which that would matter.
 var (
-	errRepeatedFetch = sqlstate.Unsupportedf("fetching a row of a volatile query again after its transaction has changed data, a sequence or the session").
+	errRepeatedFetch = sqlstate.Unsupportedf("fetching a row of a query that calls functions again after its transaction has changed data, a sequence or the session").
 				WithHint("Store the query's rows in a temporary table, and declare the cursor on that.")
 	errRewindAtCommit = sqlstate.Unsupportedf("committing a scrollable WITH HOLD cursor whose fetched rows have had side effects").
 				WithHint("Declare the cursor NO SCROLL, or close it before COMMIT.")
 )
 
+func (c *scrollState) markRowsOfOtherIdentity() {
+	if c.getIdentity == nil {
+		return
+	}
+	if identity := c.getIdentity(); identity != c.rowIdentity {
+		c.outdatedRowCount, c.rowIdentity = int64(len(c.rows)), identity
+	}
+}
+
 func (c *scrollState) markOutdatedRows() {
+	c.markRowsOfOtherIdentity()
 	if c.getEffectCount != nil && c.getEffectCount() != c.startEffectCount {
 		c.outdatedRowCount = int64(len(c.rows))
 	}
@@ -150,8 +164,10 @@ func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 func (p *Portal) seekNextRow() ([]types.Datum, error) { return p.seekRow(p.scroll.position + 1) }
 
 // MaterializeLazily makes the started query of p a cursor that can move in both directions. It computes each row when
-// the cursor first reaches it, or in Persist. The result of getEffectCount changes with each side effect of the session.
-func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCount func() int) {
+// the cursor first reaches it, or in Persist. The result of getEffectCount changes with each side effect of the session,
+// and that of getIdentity with its role and its search_path.
+func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCount func() int, getIdentity func() any) {
+	p.scroll.getIdentity, p.scroll.rowIdentity = getIdentity, getIdentity()
 	p.scroll.account, p.scroll.source = account, &Execution{Cursor: p.Cursor}
 	p.scroll.getEffectCount, p.scroll.startEffectCount = getEffectCount, getEffectCount()
 	p.Cursor, p.ProduceRow = nil, p.seekNextRow
@@ -160,7 +176,13 @@ func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCo
 // NeedsPersist reports whether Persist must precede the commit of p's transaction.
 func (p *Portal) NeedsPersist() bool {
 	scroll := &p.scroll
-	return p.IsHoldable && (scroll.getEffectCount != nil || scroll.needsRecomputation() || scroll.needsRewindCheck() || scroll.isSessionOutdated(math.MaxInt64))
+	return p.IsHoldable && (scroll.getEffectCount != nil || scroll.needsRecomputation() || scroll.needsRewindCheck() ||
+		scroll.isSessionOutdated(math.MaxInt64) || p.isRewindOutdated())
+}
+
+// isRewindOutdated reports whether PostgreSQL's COMMIT would compute the fetched rows of p again under another session state.
+func (p *Portal) isRewindOutdated() bool {
+	return !p.IsNoScroll && p.scroll.hasSessionChanged != nil && p.scroll.hasSessionChanged()
 }
 
 // IsMaterializedLazily is true from MaterializeLazily until Persist.
@@ -178,14 +200,18 @@ func (p *Portal) Persist() (err error) {
 		if err = p.checkRewind(); err == nil {
 			err = p.prepareMove(0)
 		}
-		if err == nil && scroll.isSessionOutdated(math.MaxInt64) {
+		isRewindOutdated := p.isRewindOutdated()
+		if err == nil && (scroll.isSessionOutdated(math.MaxInt64) || isRewindOutdated && p.Compiled.CanWrite) {
 			err = errSessionChanged
 		} else if err == nil {
+			if isRewindOutdated {
+				scroll.outdatedRowCount, scroll.hasSessionChanged = int64(len(scroll.rows)), nil
+			}
 			scroll.markOutdatedRows()
 			err = p.computeRows(math.MaxInt64)
 		}
 	}
-	scroll.getEffectCount = nil
+	scroll.getEffectCount, scroll.getIdentity = nil, nil
 	return err
 }
 

@@ -56,7 +56,7 @@ func (c *scrollState) stopWatchingInputs() {
 	c.rewindCheck, c.hasSessionChanged = nil, nil
 }
 
-var errSessionChanged = sqlstate.Unsupportedf("continuing a SCROLL or WITH HOLD cursor after a change of a setting or a sequence value that its query reads").
+var errSessionChanged = sqlstate.Unsupportedf("continuing a precomputed cursor after a change of the role, a setting or a sequence value that its query reads").
 	WithHint("Declare the cursor after the change, or close it before.")
 
 // WatchSession follows Materialize. hasChanged reports whether the session's state differs from what p's query has read.

@@ -13,3 +13,23 @@ SET LOCAL ROLE cursor_reader;
 SELECT open_count();
 FETCH counted;
 ROLLBACK;
+-- Such a cursor moves backward, and does not see the writes that follow OPEN.
+CREATE FUNCTION open_users() RETURNS refcursor LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE users refcursor := 'users'; factor int := 1;
+BEGIN
+  OPEN users FOR SELECT id * factor, current_user = 'cursor_reader' FROM notes;
+  INSERT INTO notes VALUES (2);
+  factor := 10;
+  RETURN users;
+END $$;
+BEGIN;
+SET LOCAL ROLE cursor_reader;
+SELECT open_users();
+FETCH ALL users;
+FETCH FIRST users;
+ROLLBACK;
+BEGIN;
+SELECT open_count();
+INSERT INTO notes VALUES (3);
+FETCH counted;
+ROLLBACK;
