@@ -89,6 +89,22 @@ func (u *Uploader) writeCheckpoints(ctx context.Context, writer *manifest.Writer
 	return nil
 }
 
+// addMissingCheckpoint gives exported a checkpoint of its database, unless the node has written one of its range. An upload does not wait
+// for that, and a restore of what it has acknowledged must not depend on it.
+func (u *Uploader) addMissingCheckpoint(exported *export) error {
+	homeKey, epoch := exported.log.GetHomeKey(), u.maintenance.checkpointEpoch.Load()
+	if epoch != nil && epoch.storeID == exported.storeIDs[0] && slices.ContainsFunc(epoch.writtenSpans, func(span keys.Span) bool { return span.Contains(homeKey) }) {
+		return nil
+	}
+	windowStart := u.config.getWindowStart()
+	records, end, err := u.node.ReadCheckpointPage(keys.MakePrefixSpan(homeKey), windowStart)
+	if end != nil {
+		exported.checkpoint = &manifest.Batch{Checkpoints: []manifest.Checkpoint{{Spans: []keys.Span{{Start: homeKey, End: end}}, WindowStart: windowStart}}}
+		addRecords(exported.checkpoint, records...)
+	}
+	return err
+}
+
 // appendSpan extends the last of spans if added continues it.
 func appendSpan(spans []keys.Span, added keys.Span) []keys.Span {
 	if last := len(spans) - 1; last >= 0 && bytes.Equal(spans[last].End, added.Start) {

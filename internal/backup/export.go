@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/backup/manifest"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -53,6 +54,8 @@ type export struct {
 	allowsLargeImage bool
 	// isSmall makes the export fail with errLargeExport unless it is small.
 	isSmall bool
+	// checkpoint, if set, is recorded with the extents.
+	checkpoint *manifest.Batch
 	// isPaced is set if nothing waits for the export.
 	isPaced bool
 

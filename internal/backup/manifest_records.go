@@ -107,11 +107,17 @@ func (c *Config) makeUploadRecord(uploaded *entry) message.ManifestRecord {
 func (c *Config) recordExports(ctx context.Context, exports ...exportedJob) error {
 	batches := map[uint64]*manifest.Batch{}
 	for _, exported := range exports {
+		if len(exported.export.extents) == 0 {
+			continue
+		}
+		storeID := exported.export.storeIDs[0]
+		if batches[storeID] == nil {
+			batches[storeID] = new(manifest.Batch)
+		}
+		if checkpoint := exported.export.checkpoint; checkpoint != nil {
+			batches[storeID].AddBatch(*checkpoint)
+		}
 		for _, extent := range exported.export.extents {
-			storeID := exported.export.storeIDs[0]
-			if batches[storeID] == nil {
-				batches[storeID] = new(manifest.Batch)
-			}
 			addRecords(batches[storeID], c.makeUploadRecord(&extent.entry))
 		}
 	}

@@ -1,12 +1,14 @@
 package backup
 
 import (
+	"context"
 	"fmt"
 	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -116,6 +118,36 @@ func TestRestoreNamesWhatANewStoreLacks(t *testing.T) {
 	f.waitUntil("the checkpoint is written", func(Statistics) bool { return !f.uploader.Load().hasDueCheckpoint() })
 	_, report := f.tryRestore(ClusterRestore{})
 	require.Contains(t, report.Failures["app"], "has not uploaded")
+}
+
+// unlistedNode leads ranges whose checkpoints have not started.
+type unlistedNode struct{ *fixture }
+
+func (unlistedNode) ListLedSpans() []keys.Span { return nil }
+
+func TestUploadBeforeTheCheckpointOfItsRangeIsComplete(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	database := f.createDatabase("app")
+	database.commitRows(makeRows(8, 0, 1, "before the manifest"))
+	f.waitUntilUploaded()
+	f.stopUploader()
+	f.hideObjects("/manifest")
+	uploader := NewUploader(f.config, fastInterval)
+	f.uploader.Store(uploader)
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer cancel()
+	running.Go(func() { uploader.Run(ctx, unlistedNode{f}) })
+	database.commitRows(makeRows(8, 1, 1, "row"))
+	database.flushChanges()
+
+	target, report := f.tryRestore(ClusterRestore{Name: "app"})
+	require.Empty(t, report.ManifestGaps)
+	require.Equal(t, database.expected, exportRows(t, target, "app"))
+	_, report = f.tryRestore(ClusterRestore{})
+	require.NotEmpty(t, report.ManifestGaps)
 }
 
 func TestPartsOfARestoreAreDisjointAndComplete(t *testing.T) {

@@ -314,6 +314,9 @@ func (u *Uploader) runJob(ctx context.Context, run job) (*export, error) {
 	case jobImage:
 		return exported, exported.exportImage(ctx)
 	default:
+		if err := u.addMissingCheckpoint(exported); err != nil {
+			return nil, err
+		}
 		return exported, u.exportUnlessDuplicated(ctx, exported)
 	}
 }

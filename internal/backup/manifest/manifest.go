@@ -56,7 +56,8 @@ type Batch struct {
 	LastChangeTime int64
 }
 
-func (b *Batch) addBatch(added Batch) {
+// AddBatch appends the content of added.
+func (b *Batch) AddBatch(added Batch) {
 	b.Records, b.Checkpoints = append(b.Records, added.Records...), append(b.Checkpoints, added.Checkpoints...)
 	b.LastChangeTime = max(b.LastChangeTime, added.LastChangeTime)
 }

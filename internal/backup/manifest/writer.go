@@ -88,7 +88,7 @@ func (w *Writer) AppendBatch(ctx context.Context, storeID uint64, batch Batch) e
 		var shared Batch
 		requests := w.takeRequests(func(other *appendRequest) bool { return other.storeID == storeID })
 		for _, other := range requests {
-			shared.addBatch(other.batch)
+			shared.AddBatch(other.batch)
 		}
 		err := w.appendSegment(ctx, w.selectLog(storeID), shared)
 		for _, other := range requests {
@@ -245,7 +245,7 @@ func (w *Writer) writeMergedSegment(ctx context.Context, log *openLog, inputs []
 		if err != nil {
 			return writtenSegment{}, err
 		}
-		batch.addBatch(Batch{Records: records, Checkpoints: opened.Checkpoints, LastChangeTime: input.lastChangeTime})
+		batch.AddBatch(Batch{Records: records, Checkpoints: opened.Checkpoints, LastChangeTime: input.lastChangeTime})
 	}
 	return w.writeSegment(ctx, log, inputs[0].firstSequence, inputs[len(inputs)-1].lastSequence, batch)
 }
