@@ -52,6 +52,7 @@ func TestBackupRetention(t *testing.T) {
 }
 
 // TestDamagedBackup deletes or corrupts some consecutive objects after the loss of the cluster. The restore must be right, or name what it lacks.
+// Only a database that uses a damaged object may fail or lose a snapshot.
 func TestDamagedBackup(t *testing.T) {
 	runSeeds(t, func(s *simulation) {
 		c := s.startCluster("source", 3, s.objectStore.formatURL("backup"))
@@ -75,13 +76,23 @@ func TestDamagedBackup(t *testing.T) {
 
 		target := s.startCluster("target", 3, c.backupURL)
 		report := target.restoreBackup(c.identity.ClusterID)
+		maps.DeleteFunc(report.Failures, isAwaitingFirstUpload)
+		if len(report.CorruptObjects)+len(report.ManifestGaps) > 0 {
+			s.reportViolation("the restore of a backup with an intact manifest has returned %+v", report)
+		}
+		verification, err := target.openBackupStore(target.clientProcess).SelectCluster(c.identity.ClusterID).VerifyBackup(context.Background(), 0, 1)
+		s.requireNoError(err, "verify the damaged backup")
 		for _, model := range ledgers.listLedgers() {
-			if _, hasFailed := report.Failures[model.name]; hasFailed {
-				s.requireContent("failed database "+model.name, target.fetchContent(model.name), model.states[model.deletionIndex:])
+			_, usesDamagedObject := verification.LostHistory[model.name]
+			if failure, hasFailed := report.Failures[model.name]; hasFailed {
+				if !usesDamagedObject || !slices.ContainsFunc(keys, func(key string) bool { return strings.Contains(failure, key) }) {
+					s.reportViolation("the restore of database %s has failed with %q, expected an object of it among %v; the verification has returned %+v", model.name, failure, keys, verification)
+				}
+				s.requireContent("failed database "+model.name, target.fetchContent(model.name), []state{{content: noDatabase, startTime: s.startTime}})
 				continue
 			}
-			for _, id := range report.LostSnapshots[model.name] {
-				delete(model.snapshots, id)
+			if usesDamagedObject {
+				maps.DeleteFunc(model.snapshots, func(id string, _ content) bool { return slices.Contains(report.LostSnapshots[model.name], id) })
 			}
 			target.checkRestoredLedger(model, restorableTime)
 		}
