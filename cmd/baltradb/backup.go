@@ -191,6 +191,7 @@ func (c *restoreBackupCommand) printReport(report backup.RestoreReport, sourceID
 	}
 	rows := [][]any{{"restored", report.RestoredCount}, {"already present", report.ExistingCount}, {"last change in the backup", report.LastChangeTime.Format(time.RFC3339Nano)}}
 	rows = appendNamedRows(appendNamedRows(rows, "failed: ", report.Failures), "lost snapshots: ", report.LostSnapshots)
+	rows = appendNamedRows(rows, "lost role passwords: ", report.LostRolePasswords)
 	for _, name := range slices.Sorted(maps.Keys(report.DeletedElsewhere)) {
 		rows = append(rows, []any{"omitted: " + name, "deleted in the cluster " + report.DeletedElsewhere[name]})
 	}
@@ -214,6 +215,8 @@ func (c *restoreBackupCommand) printReport(report backup.RestoreReport, sourceID
 		return fmt.Errorf("%d databases were not restored, because other databases have their names; delete those, and repeat the command", len(report.NameConflicts))
 	case len(report.LostSnapshots) > 0:
 		return fmt.Errorf("%d databases were restored without some of their snapshots, whose states the store lacks", len(report.LostSnapshots))
+	case len(report.LostRolePasswords) > 0:
+		return fmt.Errorf("%d databases were restored without the passwords of their roles, since the store lacks the latest ones; set them with ALTER ROLE", len(report.LostRolePasswords))
 	default:
 		return err
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kv/rolepassword"
 )
 
 const (
@@ -42,7 +43,7 @@ type ClusterRestore struct {
 	Name string
 	// PartIndex selects one of PartCount disjoint sets of names, unless that is zero. One process can restore each.
 	PartIndex, PartCount int
-	// Time, unless it is zero, selects an earlier state than the latest. The settings are always the latest.
+	// Time, unless it is zero, selects an earlier state than the latest. The settings and the passwords of roles are always the latest.
 	Time time.Time
 }
 
@@ -59,6 +60,8 @@ type RestoreReport struct {
 	Failures map[string]string `json:"failures,omitempty"`
 	// LostSnapshots holds, by name, the IDs of the snapshots whose state the backup lacks.
 	LostSnapshots map[string][]string `json:"lost_snapshots,omitempty"`
+	// LostRolePasswords holds, by name, the reason for which the latest passwords of a database's roles are unknown. They then have none.
+	LostRolePasswords map[string]string `json:"lost_role_passwords,omitempty"`
 	// CorruptObjects holds the error of each object that was skipped. A database may lack the last changes if they were there.
 	CorruptObjects []string `json:"corrupt_objects,omitempty"`
 	// ManifestGaps describes what the manifest lacks. Databases may then be missing, deleted or outdated, without a failure.
@@ -96,7 +99,9 @@ type restoreRun struct {
 func (r ClusterRestore) Run(ctx context.Context) (RestoreReport, error) {
 	run := &restoreRun{
 		ClusterRestore: r, slots: semaphore.NewWeighted(restoreSlotCount),
-		report: RestoreReport{Failures: map[string]string{}, LostSnapshots: map[string][]string{}, DeletedElsewhere: map[string]string{}},
+		report: RestoreReport{
+			Failures: map[string]string{}, LostSnapshots: map[string][]string{}, LostRolePasswords: map[string]string{}, DeletedElsewhere: map[string]string{},
+		},
 	}
 	span, err := run.loadSource(ctx)
 	if err != nil {
@@ -213,6 +218,9 @@ func findLostDatabase(databases []*storedDatabase) *storedDatabase {
 func (r *restoreRun) startRestores(ctx context.Context, databases map[string]*storedDatabase) error {
 	for name, database := range databases {
 		size := database.measureExtents()
+		if database.latest != nil {
+			size = max(size, database.latest.measureExtents())
+		}
 		for _, snapshot := range database.snapshots {
 			size += snapshot.measureExtents()
 		}
@@ -268,8 +276,38 @@ func (r *restoreRun) restoreDatabase(ctx context.Context, database *storedDataba
 			return nil, err
 		}
 	}
-	_, err = r.Target.Client.ImportDatabase(ctx, database.key.name, create, r.Source.replayChain(ctx, chain, database.target))
+	state, passwordLoss, err := r.replayWithLatestPasswords(ctx, database, chain)
+	if err != nil {
+		return nil, err
+	}
+	if _, err = r.Target.Client.ImportDatabase(ctx, database.key.name, create, state); err == nil && passwordLoss != "" {
+		r.updateReport(func(report *RestoreReport) { report.LostRolePasswords[database.key.name] = passwordLoss })
+	}
 	return lostSnapshotIDs, err
+}
+
+// replayWithLatestPasswords returns the state of chain with the latest passwords of its roles. If the backup has lost the latest
+// state, any earlier password may be revoked, so the state has none. passwordLoss is then the reason, unless it had none anyway.
+func (r *restoreRun) replayWithLatestPasswords(ctx context.Context, database *storedDatabase, chain []message.Extent) (state kv.State, passwordLoss string, _ error) {
+	state = r.Source.replayChain(ctx, chain, database.target)
+	if last := chain[len(chain)-1]; database.latest == nil || last.To == database.lastVersion && !database.target.precedes(last.To, last.LastTime) {
+		return state, "", nil
+	}
+	var passwords []kv.Pair
+	latestChain, lossCause := database.latest.buildChain()
+	if lossCause == nil {
+		if passwords, lossCause = rolepassword.ReadFromState(r.Source.replayChain(ctx, latestChain, latestPosition)); lossCause != nil && !isDamagedObject(lossCause) {
+			return nil, "", lossCause
+		}
+	}
+	if lossCause != nil {
+		if earlier, err := rolepassword.ReadFromState(state); err != nil {
+			return nil, "", err
+		} else if len(earlier) > 0 {
+			passwordLoss = lossCause.Error()
+		}
+	}
+	return rolepassword.ReplaceInState(state, passwords), passwordLoss, nil
 }
 
 // handleExisting returns kv.ErrDatabaseExists if the target has the same database, and leaves it as it is.
@@ -297,7 +335,7 @@ func (r *restoreRun) handleExisting(ctx context.Context, database *storedDatabas
 	}
 	replaced := kv.Snapshot{Incarnation: existing.Header.Incarnation, CreatedAt: time.Now().UnixMicro(), Label: kv.ReplacedStateLabel}
 	if err == nil {
-		replaced, err = r.Target.Client.RestoreDatabase(ctx, name, replaced, r.Source.replayChain(ctx, chain, database.target))
+		replaced, err = rolepassword.RestoreDatabase(ctx, r.Target.Client, name, replaced, r.Source.replayChain(ctx, chain, database.target))
 	}
 	if err != nil {
 		return err

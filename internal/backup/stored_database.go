@@ -24,6 +24,8 @@ type storedDatabase struct {
 	// settings is the newest entry with a header.
 	settings entry
 	chainBuilder
+	// latest finds the latest state. It is nil if that is the target.
+	latest *chainBuilder
 	// snapshotEntries are those with snapshot changes, from the newest base image on.
 	snapshotEntries []entry
 	snapshots       []storedSnapshot
@@ -48,8 +50,13 @@ func (d *storedDatabase) addEntry(added entry) {
 	if len(added.snapshotChanges) > 0 && added.To >= d.lastImageVersion {
 		d.snapshotEntries = append(d.snapshotEntries, added)
 	}
-	if added.origin != originSummary {
-		d.addExtent(added.Extent)
+	if added.origin == originSummary {
+		return
+	}
+	d.addExtent(added.Extent)
+	if d.target != latestPosition {
+		d.latest = cmp.Or(d.latest, &chainBuilder{target: latestPosition})
+		d.latest.addExtent(added.Extent)
 	}
 }
 

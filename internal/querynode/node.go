@@ -145,7 +145,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 		health:       health,
 	}
 	config.Tenants.History, config.Tenants.CheckHistory = backup.NewReader(history), n.checkHistory
-	config.Tenants.ClusterSettings = controlClient.GetSettingsCache()
+	config.Tenants.ClusterSettings, config.Tenants.DecodeRoleName = controlClient.GetSettingsCache(), catalog.DecodeRoleName
 	n.tenants = tenant.NewService(client, config.Tenants)
 	n.peers = peer.NewNetwork(peer.Config{
 		MaxVersion:    config.Control.MaxVersion,

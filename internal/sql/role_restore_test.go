@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 	"github.com/baltra/baltradb/internal/tenant"
 )
@@ -35,15 +36,16 @@ func (currentStateHistory) FlushSnapshot(context.Context, string, kv.Version, kv
 // Each statement commits just before the restore's last request reaches storage.
 func TestRestoreNeverRevertsARolePassword(t *testing.T) {
 	for _, test := range []struct {
-		statement, expectedPassword string
-		expectedError               error
+		setup, statement, expectedPassword string
+		expectedError                      error
 	}{
-		{"ALTER ROLE member PASSWORD 'changed'", "changed", kv.ErrLoadAborted},
-		{"DROP TABLE note", "secret", nil},
+		{"", "ALTER ROLE member PASSWORD 'changed'", "changed", kv.ErrLoadAborted},
+		{"ALTER ROLE member PASSWORD NULL", "ALTER ROLE member PASSWORD 'first'", "first", kv.ErrLoadAborted},
+		{"", "DROP TABLE note", "secret", nil},
 	} {
 		node := sqltest.StartNode(t)
 		owner := sqltest.Connect(t, node.CreateDatabase("app"))
-		owner.Run(protectedSchema)
+		owner.Run(protectedSchema + ";" + test.setup)
 		runStatement := sync.OnceValue(func() string { return owner.TryRun(test.statement) })
 		sender := &matchCountingSender{Sender: node.Cluster, isMatch: func(request []byte) bool {
 			return message.Type(request[0]) == message.TypeRestore && runStatement() == ""
@@ -54,5 +56,17 @@ func TestRestoreNeverRevertsARolePassword(t *testing.T) {
 		require.Positive(t, sender.matchCount.Load())
 		member := sqltest.Connect(t, makeRoleURL(t, node.GetURL("app"), "member", test.expectedPassword))
 		require.Equal(t, "0", member.Run("SELECT count(*) FROM note"))
+	}
+}
+
+func TestCloneCannotShadowARoleOfItsSource(t *testing.T) {
+	node := sqltest.StartNode(t)
+	sqltest.Connect(t, node.CreateDatabase("app")).Run(protectedSchema + `; CREATE ROLE "staging.operator"`)
+	service := tenant.NewService(node.Cluster, tenant.Options{DecodeRoleName: catalog.DecodeRoleName})
+	for name, expectedError := range map[string]error{"member": tenant.ErrInvalidArgument, "staging": tenant.ErrInvalidArgument, "note": nil} {
+		_, _, err := service.CloneDatabase(t.Context(), name, tenant.Settings{}, "app", tenant.RestorePoint{})
+		require.ErrorIs(t, err, expectedError, name)
+		_, err = node.Cluster.GetDatabase(t.Context(), name)
+		require.Equal(t, expectedError == nil, err == nil, name)
 	}
 }

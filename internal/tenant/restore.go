@@ -7,7 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/rolepassword"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -174,7 +176,7 @@ func (s *Service) RestoreDatabase(ctx context.Context, name string, point Restor
 		return kv.Snapshot{}, err
 	}
 	replaced := kv.Snapshot{Incarnation: header.Incarnation, CreatedAt: time.Now().UnixMicro(), Label: kv.ReplacedStateLabel}
-	if replaced, err = s.restoreWithRolePasswords(ctx, name, replaced, state); err != nil {
+	if replaced, err = rolepassword.RestoreDatabase(ctx, s.cluster, name, replaced, state); err != nil {
 		return kv.Snapshot{}, err
 	}
 	return replaced, s.flushSnapshot(ctx, name, header.GetCreationVersion(), replaced)
@@ -188,7 +190,7 @@ func (s *Service) CloneDatabase(ctx context.Context, name string, settings Setti
 	}
 	_, state, err := s.readState(ctx, sourceName, point)
 	if err == nil {
-		header, err = s.cluster.CreateDatabaseFrom(ctx, name, header, replaceRolePasswords(state, nil))
+		header, err = s.cluster.CreateDatabaseFrom(ctx, name, header, rolepassword.ReplaceInState(s.checkRoleNames(state, name), nil))
 	}
 	if errors.Is(err, kv.ErrConflict) || sqlstate.HasCode(err, sqlstate.AdminShutdown) {
 		err = ErrSourceChanged
@@ -196,4 +198,34 @@ func (s *Service) CloneDatabase(ctx context.Context, name string, settings Setti
 		err = fmt.Errorf("source %w", kv.ErrDatabaseNotFound)
 	}
 	return header, password, err
+}
+
+// checkRoleNames returns a state that fails at a role with the name of the owner or of the operator login of the database name. Those
+// two have no record, and would shadow it.
+func (s *Service) checkRoleNames(state kv.State, name string) kv.State {
+	if s.options.DecodeRoleName == nil {
+		return state
+	}
+	checkPairs := func(pairs []kv.Pair) error {
+		for _, pair := range pairs {
+			if !keys.CatalogSpan.Contains(pair.Key) {
+				break
+			} else if roleName, err := s.options.DecodeRoleName(pair); err != nil {
+				return err
+			} else if roleName == name || roleName == MakeOperatorName(name) {
+				return fmt.Errorf("%w: name is %q, which reserves the name of the source's role %q; choose another name, or rename that role", ErrInvalidArgument, name, roleName)
+			}
+		}
+		return nil
+	}
+	return func(yield func([]kv.Pair, error) bool) {
+		for pairs, err := range state {
+			if err == nil {
+				err = checkPairs(pairs)
+			}
+			if !yield(pairs, err) || err != nil {
+				return
+			}
+		}
+	}
 }

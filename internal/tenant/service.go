@@ -25,6 +25,8 @@ type Options struct {
 	History History
 	// CheckHistory, if set, precedes each use of History. It returns ErrNoHistory while the cluster has no backup.
 	CheckHistory func(context.Context) error
+	// DecodeRoleName, if set, returns the name in a catalog record of a role, and otherwise the empty string.
+	DecodeRoleName func(record kv.Pair) (string, error)
 	// ClusterSettings, if set, says whether the default budget autoscales.
 	ClusterSettings *clusterconfig.Cache
 }
