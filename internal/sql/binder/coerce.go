@@ -113,8 +113,12 @@ func (b *Binder) coerceRow(row *plan.Expr, target *types.Type, context builtins.
 	} else if len(row.Args) > len(target.Fields) {
 		b.Fail(err.WithDetail("Input has too many columns."))
 	}
-	result := &plan.Expr{Kind: plan.ExprRow, Type: target, Args: make([]*plan.Expr, len(row.Args)), Location: row.Location}
+	result := &plan.Expr{Kind: plan.ExprRow, Type: target, Args: make([]*plan.Expr, len(row.Args)), Location: row.Location,
+		Explicit: context == builtins.Explicit}
 	for i, arg := range row.Args {
+		if result.Explicit {
+			arg = b.applyDomainInput(arg, target.Fields[i].Type)
+		}
 		if result.Args[i] = b.tryCoerce(arg, target.Fields[i].Type, context); result.Args[i] == nil {
 			b.Fail(err.WithDetail("Cannot cast type %s to %s in column %d.", arg.Type, target.Fields[i].Type, i+1))
 		}

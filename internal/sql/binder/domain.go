@@ -18,3 +18,30 @@ func constrainToDomains(expr *plan.Expr, target *types.Type, isExplicit bool) *p
 func isColumnOfDomain(expr *plan.Expr, target *types.Type) bool {
 	return expr.Kind == plan.ExprColumn && expr.Type.Domain != nil && target.Domain != nil && expr.Type.Domain.OID == target.Domain.OID
 }
+
+// castToDomains is CastExplicitly for a target that may contain domains.
+func (b *Binder) castToDomains(expr *plan.Expr, target *types.Type) *plan.Expr {
+	return constrainToDomains(b.CastExplicitly(b.applyDomainInput(expr, target), target.StripDomain()), target, target.IsNamedByDomain())
+}
+
+// applyDomainInput precedes an explicit cast of expr to target. PostgreSQL reads an untyped parameter, and the elements of an array
+// literal, with the input function of their domain, which rejects a value that the cast would truncate.
+func (b *Binder) applyDomainInput(expr *plan.Expr, target *types.Type) *plan.Expr {
+	switch {
+	case !expr.Type.Is(types.Unknown) || !target.IsNamedByDomain():
+	case expr.Kind == plan.ExprParameter:
+		expr = b.assignType(expr, target)
+		b.ParameterTypes[expr.Index] = target.StripDomain()
+	case expr.Kind == plan.ExprConstant && !expr.Value.IsNull() && stripOuterDomains(target).IsNamedByDomain():
+		b.parseLiteral(expr, target.StripDomain())
+	}
+	return expr
+}
+
+// stripOuterDomains is types.Type.StripDomain that keeps the domain of an array's elements.
+func stripOuterDomains(t *types.Type) *types.Type {
+	for t.Domain != nil {
+		t = t.Domain.Base
+	}
+	return t
+}

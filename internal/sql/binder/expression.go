@@ -222,7 +222,7 @@ func (b *Binder) bindCast(s *scope, node *pg.TypeCast) *plan.Expr {
 	base := target.StripDomain()
 	var operand *plan.Expr
 	if array := node.Arg.GetAArrayExpr(); array != nil && base.Element != nil {
-		operand = b.bindArray(s, array, base.Element)
+		operand = b.bindArray(s, array, stripOuterDomains(target).Element)
 		if base.IsVector() {
 			operand = &plan.Expr{Kind: plan.ExprCast, Type: base, Args: []*plan.Expr{operand}, Cast: builtins.NewVectorCast(base), Explicit: true}
 		}
@@ -235,7 +235,7 @@ func (b *Binder) bindCast(s *scope, node *pg.TypeCast) *plan.Expr {
 	if operand.Kind == plan.ExprParameter && operand.Type.Is(types.Unknown) && target.Family == types.FamilyInterval {
 		operand = b.assignType(operand, target)
 	}
-	return constrainToDomains(b.CastExplicitly(operand, base), target, target.IsNamedByDomain())
+	return b.castToDomains(operand, target)
 }
 
 func (b *Binder) bindCase(s *scope, node *pg.CaseExpr) *plan.Expr {
@@ -303,8 +303,9 @@ func (b *Binder) bindArray(s *scope, node *pg.A_ArrayExpr, element *types.Type) 
 			itemType = b.getArrayType(element)
 		}
 		for i, arg := range args {
-			args[i] = b.CastExplicitly(arg, itemType)
+			args[i] = b.CastExplicitly(b.applyDomainInput(arg, itemType), itemType.StripDomain())
 		}
+		itemType = itemType.StripDomain()
 	case len(args) == 0:
 		b.Fail(sqlstate.Errorf(sqlstate.IndeterminateDatatype, "cannot determine type of empty array").
 			WithHint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."))

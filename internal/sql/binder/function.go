@@ -246,7 +246,7 @@ func (b *Binder) bindFunctionStyleCast(schemaName, name string, args []*plan.Exp
 		b.Fail(resolutionError)
 	}
 	b.useType(target)
-	return constrainToDomains(b.CastExplicitly(args[0], target.StripDomain()), target, target.IsNamedByDomain())
+	return b.castToDomains(args[0], target)
 }
 
 // checkCallDecorations fails if node has a clause that the resolved kind of function does not take.

@@ -34,6 +34,14 @@ func (s storedText) format(formatter *deparse.Formatter) (deparse.Result, error)
 	}
 }
 
+// withRowType gives site the type of its value if that is composite, because a stored row constructor may have no label.
+func withRowType(site binder.ExpressionSite, valueType *types.Type) binder.ExpressionSite {
+	if valueType.Fields != nil {
+		site.Type = valueType.GetBaseType()
+	}
+	return site
+}
+
 // listStoredTexts returns the texts of object, with sites that bind them to old, an earlier version of it.
 func listStoredTexts(old, object catalog.Object) []storedText {
 	var texts []storedText
@@ -50,7 +58,8 @@ func listStoredTexts(old, object catalog.Object) []storedText {
 			add(storedText{dependencies: &function.Dependencies, function: old.(*catalog.Function)}, &function.Body)
 		}
 		for i := range function.Parameters {
-			add(storedText{dependencies: &function.Dependencies}, &function.Parameters[i].Default)
+			site := withRowType(binder.ExpressionSite{}, old.(*catalog.Function).Parameters[i].Type)
+			add(storedText{dependencies: &function.Dependencies, site: site}, &function.Parameters[i].Default)
 		}
 	}
 	table, ok := object.(*catalog.Table)
@@ -61,8 +70,11 @@ func listStoredTexts(old, object catalog.Object) []storedText {
 	rowSite := binder.ExpressionSite{Table: oldTable, AllowSubquery: true}
 	add(storedText{dependencies: &table.Dependencies, view: oldTable}, &table.Query)
 	for i := range table.Columns {
-		column := &table.Columns[i]
-		add(storedText{dependencies: &column.Dependencies, site: rowSite}, &column.Default, &column.Generated)
+		column, site := &table.Columns[i], rowSite
+		if position := oldTable.FindColumnByID(column.ID); position >= 0 {
+			site = withRowType(site, oldTable.Columns[position].Type)
+		}
+		add(storedText{dependencies: &column.Dependencies, site: site}, &column.Default, &column.Generated)
 	}
 	for _, index := range table.Indexes {
 		template := storedText{dependencies: &index.Dependencies, site: rowSite, index: index}

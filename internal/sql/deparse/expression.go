@@ -2,6 +2,7 @@ package deparse
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -280,7 +281,7 @@ func (d *Deparser) writeCast(e *plan.Expr, showImplicit bool) {
 		d.writeConstant(e, labelIfNeeded)
 		return
 	// Stored text sees the operators of citext, which would replace those of text that the cast selects.
-	case isImplicitCast(e) && (!showImplicit || d.ForStorage && arg.Type.Family != types.FamilyCIText):
+	case isImplicitCast(e) && (!showImplicit || d.ForStorage && (arg.Type.Family != types.FamilyCIText || hasImplicitModifier(e))):
 		d.writeOperand(arg, e, false)
 		return
 	case isLiteral(arg) && arg.Type.Is(e.Type) && arg.Type.Typmod == types.NoTypmod:
@@ -348,7 +349,20 @@ func (d *Deparser) writeRow(e *plan.Expr) {
 		}
 	}
 	d.writeRowConstructor(fields)
-	d.writeTypeLabel(e.Type.StripDomain())
+	if hasImplicitModifier(e) {
+		d.AddDependency(catalog.Dependency{OID: catalog.GetDefiningOID(e.Type.StripDomain())})
+	} else {
+		d.writeTypeLabel(e.Type.StripDomain())
+	}
+}
+
+// hasImplicitModifier reports whether e, or a field of it, is an implicit conversion that can apply a type modifier. A label would
+// make the conversion explicit, and so truncate a value that it rejects. Without one, the context of e converts it again.
+func hasImplicitModifier(e *plan.Expr) bool {
+	if e.Kind == plan.ExprRow {
+		return !e.Explicit && slices.ContainsFunc(e.Args, hasImplicitModifier)
+	}
+	return isImplicitCast(e) && (e.Type.Typmod != types.NoTypmod || cmp.Or(e.Type.Element, e.Type).Fields != nil)
 }
 
 // hasNamedField reports whether a field of record has another name than ROW gives it.

@@ -53,7 +53,7 @@ const (
 	ExprCase
 	// ExprArray is ARRAY[Args]. Its Args are arrays themselves if the result is multidimensional.
 	ExprArray
-	// ExprRow is ROW(Args).
+	// ExprRow is ROW(Args). Explicit is set if a cast that the statement spells out has converted it to Type.
 	ExprRow
 	// ExprField is the field of Args[0] with the zero-based Index and the name Name.
 	ExprField

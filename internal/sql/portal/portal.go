@@ -194,6 +194,10 @@ func (p *Portal) DecodeArguments(settings *types.Settings, parameterTypes []*typ
 		default:
 			parameters[index], err = expected.ParseBinary(types.NewText(argument.Value).GetBytes())
 		}
+		if err == nil && !argument.IsNull {
+			// Only the type of a domain has a modifier.
+			parameters[index], err = parameterTypes[index].ApplyTypmod(parameters[index], false)
+		}
 		if err != nil {
 			located := *sqlstate.Convert(err)
 			located.Where = fmt.Sprintf("portal parameter $%d", index+1)
