@@ -71,6 +71,16 @@ type Txn interface {
 	SequenceReuse
 }
 
+// ConfirmationScope is what home must confirm again.
+type ConfirmationScope uint8
+
+const (
+	// ConfirmStatement is the database and its schema version, for a statement of the client that begins.
+	ConfirmStatement ConfirmationScope = iota
+	// ConfirmQuery is only the database, for a query within such a statement, which keeps its schema.
+	ConfirmQuery
+)
+
 // Lifecycle starts, restarts and ends a transaction and its statements.
 type Lifecycle interface {
 	// StartStatement marks the start of a client statement.
@@ -85,6 +95,10 @@ type Lifecycle interface {
 	SetSchemaVersion(version Version)
 	// DescribeStatement precedes each SQL statement, of which there may be several per StartStatement.
 	DescribeStatement(statement Statement)
+	// ExpireConfirmation makes the next read from a cache, and ConfirmDatabase, ask home again. With ConfirmStatement, so does Check.
+	ExpireConfirmation(scope ConfirmationScope)
+	// ConfirmDatabase follows Check, and verifies that the database has existed since ExpireConfirmation.
+	ConfirmDatabase(ctx context.Context) error
 	// RequireLatestSnapshot makes the next Read see every commit so far, or else fail with ErrConflict or ErrSchemaChanged.
 	RequireLatestSnapshot()
 	// CheckWrite is Check for a statement that returns no rows, which needs no round trip if it has left no condition or

@@ -55,7 +55,8 @@ func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *m
 		return false, nil
 	}
 	var digest kv.LoginDigest
-	needsCheck := !t.hasConfirmedSnapshot()
+	// Other requests than a freshness check can confirm a query without testing the table locks.
+	needsCheck := t.homeContact != contactInStatement || !t.hasConfirmedSnapshot() || body.WaitsForAccess
 	if needsCheck {
 		t.meter.PauseForNetwork()
 		t.database.budget.unreportedCost.Add(int64(t.meter.TakeUnreportedCost()))

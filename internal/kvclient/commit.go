@@ -113,8 +113,10 @@ func (t *txn) commitWrites(ctx context.Context) (version kv.Version, err error) 
 	}
 	switch {
 	case isComplete && t.schemaChangedAt == 0 && !slices.ContainsFunc(commit.Mutations, func(mutation message.Mutation) bool { return mutation.IsWrite }):
-		// Every write was rolled back.
+		// Every write was rolled back, so no commit confirms the statement.
 		if err := t.conditions.checkPending(ctx, false); err != nil {
+			return 0, err
+		} else if err := t.confirmSnapshot(ctx); err != nil {
 			return 0, err
 		}
 		return 0, t.finishReadOnly(ctx)

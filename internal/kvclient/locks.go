@@ -108,7 +108,6 @@ func (l *lockState) holdAll(granted *lockList) {
 func (t *txn) DescribeStatement(statement kv.Statement) {
 	t.locks.statement, t.locks.hasQueryLock, t.sequences.targetCount = statement, false, 0
 	t.sequences.template, t.sequences.checkedRow = nil, nil
-	t.homeContact = min(t.homeContact, contactSinceStart)
 	t.unlocked.hasStatementSnapshot = false
 	t.lease.setIdle(false, nil, nil)
 }

@@ -62,15 +62,26 @@ type txn struct {
 	scans      scanPrefetcher
 }
 
-// homeContact says how recently home has confirmed its leadership. Until then, an unconfirmed reply can lack an acknowledged commit.
+// homeContact says how recently home has confirmed, as the leader, that the database exists. It alone decides whether Check, ConfirmDatabase
+// and a cached read ask home. Only recordConfirmation raises it.
 type homeContact uint8
 
 const (
 	contactNone homeContact = iota
-	// contactSinceStart follows StartStatement or RestartStatement, and contactInStatement also the last DescribeStatement.
+	// contactSinceStart is a confirmation since the client's statement began, which also covers the schema version.
 	contactSinceStart
+	// contactInStatement also follows the start of the last query, such as a statement of a routine.
 	contactInStatement
 )
+
+// ExpireConfirmation implements kv.Txn.
+func (t *txn) ExpireConfirmation(scope kv.ConfirmationScope) {
+	if scope == kv.ConfirmQuery {
+		t.homeContact = min(t.homeContact, contactSinceStart)
+	} else {
+		t.homeContact = contactNone
+	}
+}
 
 func (t *txn) recordConfirmation(digest kv.LoginDigest) {
 	t.homeContact = contactInStatement

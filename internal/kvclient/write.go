@@ -123,6 +123,18 @@ func (t *txn) confirmSnapshot(ctx context.Context) error {
 	})
 }
 
+// ConfirmDatabase implements kv.Txn.
+func (t *txn) ConfirmDatabase(ctx context.Context) error {
+	if t.homeContact == contactInStatement {
+		return nil
+	}
+	defer t.SetSchemaVersion(t.schemaVersion)
+	return t.retryRouting(ctx, func() error {
+		t.schemaVersion = 0
+		return t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{}}, new(message.Response))
+	})
+}
+
 // CheckWrite implements kv.Txn.
 func (t *txn) CheckWrite(ctx context.Context) error {
 	if err := t.lockEarlierReads(ctx); err != nil {

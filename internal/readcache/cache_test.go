@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -27,6 +28,9 @@ type shop struct {
 	cluster        *storagetest.Cluster
 	statistics     *readcache.Statistics
 	reader, writer *sqltest.Connection
+	readerURL      string
+	// hooked carries the requests of the reader's node.
+	hooked *hookedCluster
 }
 
 func startShop(t *testing.T, mode readcache.Mode) *shop {
@@ -34,9 +38,11 @@ func startShop(t *testing.T, mode readcache.Mode) *shop {
 	s := &shop{T: t, cluster: writerNode.Cluster, writer: sqltest.Connect(t, writerNode.CreateDatabase("shop"))}
 	s.writer.Run(`CREATE TABLE item (id int PRIMARY KEY, parent_id int, amount int, note text); CREATE INDEX ON item (parent_id);
 		INSERT INTO item SELECT id, id % 20 + 1, 1, 'note' FROM generate_series(1, 200) id`)
-	client, cache := s.cluster.NewCachingClient(readcache.Config{Mode: mode, Size: 64 << 20})
-	readerNode := sqltest.StartNodeWithOptions(t, s.cluster, sql.Options{Cluster: client}, pgwire.Options{})
-	s.statistics, s.reader = &cache.Statistics, sqltest.Connect(t, readerNode.GetURL("shop"))
+	s.hooked = &hookedCluster{Cluster: s.cluster}
+	cache := readcache.New(t.Context(), readcache.Config{Router: s.hooked, Runtime: clock.SystemRuntime, Mode: mode, Size: 64 << 20})
+	client := s.cluster.NewClient(kvclient.Config{Sender: s.hooked, OpenCache: cache.OpenDatabase})
+	s.readerURL = sqltest.StartNodeWithOptions(t, s.cluster, sql.Options{Cluster: client}, pgwire.Options{}).GetURL("shop")
+	s.statistics, s.reader = &cache.Statistics, sqltest.Connect(t, s.readerURL)
 	return s
 }
 

@@ -124,30 +124,43 @@ func (r *round) wakeOwnerLocked() {
 	}
 }
 
-// runRound closes r, sends it and wakes its reads. If the owner's ctx ends, the round fails, and its reads go to home.
+// runRound closes r, sends it and wakes its reads. If the owner's ctx ends or the owner panics, the round fails, and its reads go to home.
 func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum) {
+	var appliedUpdates []message.StreamUpdate
+	defer func() { r.finish(appliedUpdates) }()
+	updates := c.closeAndSendRound(ctx, r, quorum)
+	for index, checked := range r.copies {
+		checked.applyUpdate(r.body.Checks[index].Offset, &updates[index])
+	}
+	appliedUpdates = updates
+}
+
+func (c *Cache) closeAndSendRound(ctx context.Context, r *round, quorum routing.Quorum) []message.StreamUpdate {
 	eventloop.YieldToBatchEnd()
 	queue, sentAt := r.queue, c.config.Runtime.Now()
 	c.checks.mutex.Lock()
 	queue.openRound, queue.sentCount, queue.lastSentAt = nil, queue.sentCount+len(r.waiters), sentAt
 	c.checks.mutex.Unlock()
+	defer func() {
+		c.checks.mutex.Lock()
+		defer c.checks.mutex.Unlock()
+		queue.sentCount -= len(r.waiters)
+		if queue.openRound != nil {
+			queue.openRound.wakeOwnerLocked()
+		} else if queue.sentCount == 0 {
+			delete(c.checks.queues, queue.key)
+		}
+	}()
+	return c.sendRound(ctx, r, quorum)
+}
 
-	updates := c.sendRound(ctx, r, quorum)
-
-	c.checks.mutex.Lock()
-	queue.sentCount -= len(r.waiters)
-	if queue.openRound != nil {
-		queue.openRound.wakeOwnerLocked()
-	} else if queue.sentCount == 0 {
-		delete(c.checks.queues, queue.key)
-	}
-	c.checks.mutex.Unlock()
-
-	for index, checked := range r.copies {
-		checked.applyUpdate(r.body.Checks[index].Offset, &updates[index])
-	}
+// finish wakes the reads, and recycles r. updates is nil if the round has failed.
+func (r *round) finish(updates []message.StreamUpdate) {
 	for index, woken := range r.waiters {
-		woken.version, woken.loginDigest = updates[woken.copyIndex].Version, updates[woken.copyIndex].LoginDigest
+		woken.version = 0
+		if updates != nil {
+			woken.version, woken.loginDigest = updates[woken.copyIndex].Version, updates[woken.copyIndex].LoginDigest
+		}
 		if index > 0 {
 			woken.event.Set()
 		}

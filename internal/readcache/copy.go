@@ -128,16 +128,13 @@ func (c *databaseCopy) applyUpdate(startOffset uint64, update *message.StreamUpd
 func (c *databaseCopy) applyEventsLocked(startOffset uint64, update *message.StreamUpdate) {
 	endOffset := startOffset + uint64(len(update.Events))
 	for !c.isDropped && c.position.Offset < endOffset {
-		offset, tree := c.position.Offset, c.states[0].tree
-		c.mutex.Unlock()
-		events, err := message.DecodeStreamEvents(update.Events[offset-startOffset:])
-		tree, replacedSize := tree.ApplyWrites(mergeWrites(events))
-		c.mutex.Lock()
+		offset := c.position.Offset
+		tree, replacedSize, eventCount, err := c.buildTreeLocked(update.Events[offset-startOffset:])
 		if err != nil {
 			c.dropLocked()
 		} else if !c.isDropped && c.position.Offset == offset {
 			c.position.Offset = endOffset
-			c.credit -= int64((replacedSize+writtenBytesPerRead/2)/writtenBytesPerRead + len(events)/eventsPerRead)
+			c.credit -= int64((replacedSize+writtenBytesPerRead/2)/writtenBytesPerRead + eventCount/eventsPerRead)
 			c.addStateLocked(tree, replacedSize, update)
 		}
 	}
@@ -148,6 +145,16 @@ func (c *databaseCopy) applyEventsLocked(startOffset uint64, update *message.Str
 	default:
 		newest.lastVersion = max(newest.lastVersion, update.Version)
 	}
+}
+
+// buildTreeLocked returns the newest tree with encodedEvents applied. It releases the mutex meanwhile, and holds it again even after a panic.
+func (c *databaseCopy) buildTreeLocked(encodedEvents []byte) (tree *pagetree.Tree, replacedSize, eventCount int, err error) {
+	tree = c.states[0].tree
+	c.mutex.Unlock()
+	defer c.mutex.Lock()
+	events, err := message.DecodeStreamEvents(encodedEvents)
+	tree, replacedSize = tree.ApplyWrites(mergeWrites(events))
+	return tree, replacedSize, len(events), err
 }
 
 func (c *databaseCopy) addStateLocked(tree *pagetree.Tree, replacedSize int, update *message.StreamUpdate) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -27,12 +28,16 @@ const replyDelay, rowSize = 4 * time.Millisecond, 1000
 type delayedCluster struct {
 	*storagetest.Cluster
 	*readcache.Statistics
-	t      *testing.T
-	client *kvclient.Client
+	t             *testing.T
+	client        *kvclient.Client
+	panicsInCheck atomic.Bool
 }
 
 func (c *delayedCluster) SendToQuorum(ctx context.Context, quorum routing.Quorum, clusterKey, voters, request []byte) ([]byte, error) {
 	defer time.Sleep(replyDelay)
+	if c.panicsInCheck.Load() {
+		panic("injected failure of a freshness check")
+	}
 	return c.Cluster.SendToQuorum(ctx, quorum, clusterKey, voters, request)
 }
 

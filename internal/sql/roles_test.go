@@ -97,7 +97,7 @@ func TestRevocationAppliesOnEveryNode(t *testing.T) {
 	}
 }
 
-func TestIdentityOfARequestNeedsNoRoundTrip(t *testing.T) {
+func TestIdentityOfARequestNeedsOneRoundTripPerStatement(t *testing.T) {
 	sender := &matchCountingSender{isMatch: func([]byte) bool { return true }}
 	connection := connectThroughSender(t, sender)
 	connection.Run(protectedSchema)
@@ -109,8 +109,8 @@ func TestIdentityOfARequestNeedsNoRoundTrip(t *testing.T) {
 		_, err := connection.ExecParams(t.Context(), "SELECT set_config($1, $2, true)", [][]byte{[]byte("app.user"), []byte("ben")}, nil, nil, nil).Close()
 		require.NoError(t, err)
 		connection.Run("COMMIT")
+		require.EqualValues(t, 3, sender.matchCount.Swap(0), begin)
 	}
-	require.Zero(t, sender.matchCount.Load())
 }
 
 // The sessions share one statement text and one row, which the owner's patches, batches and forwarded statements update.

@@ -9,7 +9,7 @@ func (e *Executor) getSessionUserName() string {
 	return e.environment.GetRoleNames().GetName(e.Runner.Session.GetSessionRole())
 }
 
-// checkRoleAssignment authorizes SET ROLE. Only a failure asks storage whether the catalog is current.
+// checkRoleAssignment authorizes SET ROLE.
 func (e *Executor) checkRoleAssignment(name string) error {
 	session := &e.Runner.Session
 	if session.HasDefiner() {
@@ -17,6 +17,7 @@ func (e *Executor) checkRoleAssignment(name string) error {
 	} else if name == settings.NoRole {
 		return nil
 	}
+	e.Runner.Verifier.RecordRoleRead()
 	_, err := session.ResolveSettableRole(name)
 	if err != nil {
 		e.Runner.BeginQuery()
@@ -28,6 +29,7 @@ func (e *Executor) checkRoleAssignment(name string) error {
 
 // assignSessionUser accepts only the user who has logged in. As in PostgreSQL, it resets the role.
 func (e *Executor) assignSessionUser(name string, isLocal bool) error {
+	e.Runner.Verifier.RecordRoleRead()
 	if name != e.getSessionUserName() {
 		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set session authorization "%s"`, name)
 	}

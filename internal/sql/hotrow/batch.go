@@ -268,7 +268,8 @@ func (b *batch) commit(ctx context.Context) (kv.Version, error) {
 			forwardedCommits, delegators = append(forwardedCommits, executed.Delegate()), append(delegators, executed)
 		}
 	}
-	if !hasWrites {
+	b.txn.ExpireConfirmation(kv.ConfirmStatement) // A member can have begun after the last request.
+	if !hasWrites || !b.txn.HasWrites() {
 		if err := b.txn.Check(ctx); err != nil {
 			return 0, err
 		}

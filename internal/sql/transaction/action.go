@@ -35,6 +35,7 @@ func (r *Runner) ResumePortal(p *portal.Portal, options portal.Options) error {
 // runStatement executes p, verifies it, commits if it ends an implicit transaction, and only then delivers its result.
 func (r *Runner) runStatement(execute func(Executor, *portal.Portal, portal.Options) error, p *portal.Portal, options portal.Options) (err error) {
 	defer func() { r.executor.EndExecution(p, err) }()
+	r.Verifier.expireConfirmation()
 	if err := execute(r.executor, p, options); err != nil {
 		return err
 	}

@@ -49,6 +49,9 @@ func (r *Runner) commitEffects() error {
 		r.OpenRetryScope()
 		hasDeferredWork := !r.environment.Deferred.IsEmpty()
 		err := r.Verifier.verifyError(r.finishWrites())
+		if err == nil && hasDeferredWork && !r.storage.HasWrites() {
+			err = r.Verifier.Check() // The commit sends no request that would confirm the triggers.
+		}
 		t.isCommitting = true
 		if err != nil {
 			return err

@@ -26,9 +26,7 @@ type retryScope struct {
 	isStatementReadOnly, isStatementLast bool
 	// mustRunAlone is set once a batch has refused the statement.
 	mustRunAlone bool
-	// hasNewInput is set if messages have arrived since a step contacted storage, which does so once per retry scope.
-	hasNewInput bool
-	start       Checkpoint
+	start        Checkpoint
 	// sequenceChanges outlive a retry.
 	sequenceChanges sequenceChanges
 	// firstStepIndex is the index in the record of the retry scope's first step, and retainedSize the memory of its portals.
@@ -36,7 +34,8 @@ type retryScope struct {
 	// planSize is what the meter holds for the large plans of those portals, of which lastPlan is the last.
 	planSize int
 	lastPlan *exec.Statement
-	// startRoundTripCount and startInputSize are those of the storage transaction and the record when the retry scope opened.
+	// startRoundTripCount is that of the storage transaction when the running statement began, and startInputSize that of the record
+	// when the retry scope opened.
 	startRoundTripCount, startInputSize int
 }
 
@@ -116,7 +115,7 @@ func (r *Runner) endPlanningTransaction() {
 func (r *Runner) PrepareFetch() error {
 	r.BeginQuery()
 	if r.retryScope.isRetryable() && r.execution == executingForClient {
-		r.storage.enableSchemaAdoption() // After the check, this would make storage check again.
+		r.storage.enableSchemaAdoption()
 	}
 	return r.PrepareIrreversible()
 }
@@ -132,7 +131,7 @@ func (r *Runner) PrepareIrreversible() error {
 // RecordInput is called when messages arrive. They may have been sent after the database was deleted.
 func (r *Runner) RecordInput() {
 	r.Session.restoreCatalog()
-	r.retryScope.hasNewInput = r.RetainsPortals()
+	r.Verifier.expireConfirmation()
 }
 
 // reservePlan reports whether the retry scope could be charged for the plan of p, which it retains.

@@ -301,6 +301,7 @@ func (r *Runner) Wait(wait func(ctx context.Context) error) error {
 	if err := r.Verifier.CheckPostponed(); err != nil {
 		return err
 	}
+	r.storage.expireQueryConfirmation()
 	r.meter.Pause()
 	defer r.meter.Resume()
 	return wait(r.environment.StatementContext)

@@ -140,9 +140,17 @@ func (t *storageTxn) lockPatchedRows() (err error) {
 
 // startQuery precedes each execution of a plan that uses a relation, also within a routine.
 func (t *storageTxn) startQuery() {
+	t.expireQueryConfirmation()
 	if t.nextQueryNeedsLatest && t.Txn != nil {
 		t.nextQueryNeedsLatest = false
 		t.RequireLatestSnapshot()
+	}
+}
+
+// expireQueryConfirmation leaves a batch alone, whose commit confirms all members.
+func (t *storageTxn) expireQueryConfirmation() {
+	if t.Txn != nil && t.runner.execution != executingBatch {
+		t.ExpireConfirmation(kv.ConfirmQuery)
 	}
 }
 

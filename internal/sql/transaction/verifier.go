@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -12,16 +13,35 @@ type Verifier struct {
 	runner *Runner
 	// needsLatestSchema is set during CheckLatestSchema.
 	needsLatestSchema bool
+	// hasReadRoles is set from RecordRoleRead until the next statement.
+	hasReadRoles bool
 }
 
-// verifyStatement follows the execution of p. commits is set if the commit of its transaction follows.
+// expireConfirmation precedes each execution of a client's statement, and follows the arrival of messages. What home has confirmed
+// earlier may precede a change that has been acknowledged since.
+func (v *Verifier) expireConfirmation() {
+	r := v.runner
+	v.hasReadRoles = false
+	if r.storage.Txn != nil {
+		r.storage.ExpireConfirmation(kv.ConfirmStatement)
+		r.retryScope.startRoundTripCount = r.storage.GetRoundTripCount()
+	}
+}
+
+// RecordRoleRead precedes the lookup of a role by a statement that, like SET, need not be a query.
+func (v *Verifier) RecordRoleRead() {
+	v.runner.OpenRetryScope()
+	v.hasReadRoles = true
+}
+
+// verifyStatement follows the execution of p. commits is set if the commit of its transaction follows. Only a write that storage
+// will receive can leave its confirmation to that later request.
 func (v *Verifier) verifyStatement(p *portal.Portal, commits bool) (err error) {
 	r := v.runner
 	switch {
-	case !r.transaction.hasQueried || !r.retryScope.isOpen() || p.Statement.Node.GetTransactionStmt() != nil:
-	case r.transaction.state.isInBlock() && !commits && r.retryScope.check == checkComplete && p.Compiled != nil && p.Compiled.OnlyAssignsSettings():
-	case p.HasWrites() && commits: // The commit verifies everything.
-	case p.HasWrites() && !p.Result.ReturnsRows && v.canPostponeCheck(p):
+	case !r.transaction.hasQueried && !v.hasReadRoles || !r.retryScope.isOpen() || p.Statement.Node.GetTransactionStmt() != nil:
+	case p.HasWrites() && r.storage.HasWrites() && commits:
+	case p.HasWrites() && r.storage.HasWrites() && !p.Result.ReturnsRows && v.canPostponeCheck(p):
 		v.postponeCheck()
 	case p.HasWrites() && r.retryScope.check == checkComplete && (!p.Result.ReturnsRows || p.Compiled != nil && p.Compiled.IsBlindUpdate()):
 		err = r.storage.CheckWrite(r.environment.StatementContext)
@@ -44,8 +64,8 @@ func (v *Verifier) Check() error {
 	if err == nil {
 		err = r.storage.Check(r.environment.StatementContext)
 	}
-	if err == nil && r.retryScope.hasNewInput {
-		err = v.confirmDatabase()
+	if err == nil && r.execution != executingBatch {
+		err = r.storage.ConfirmDatabase(r.environment.StatementContext)
 	}
 	if err == nil {
 		r.retryScope.check = checkComplete
@@ -76,15 +96,6 @@ func (v *Verifier) IsRefusalHarmless(err error) bool {
 	return sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) && v.runner.retryScope.check == checkComplete
 }
 
-func (v *Verifier) confirmDatabase() error {
-	r := v.runner
-	r.meter.Pause()
-	defer r.meter.Resume()
-	_, err := r.database.Storage.LoadCatalog(r.environment.StatementContext, r.database.Schemas.GetLatest().Version)
-	r.retryScope.hasNewInput = err != nil
-	return err
-}
-
 func (v *Verifier) postponeCheck() {
 	r := v.runner
 	scope := &r.retryScope
@@ -103,7 +114,7 @@ func (v *Verifier) canPostponeCheck(p *portal.Portal) bool {
 		scope.retainedSize+p.GetMemorySize() < maxRetryScopeSize/2 && r.output.GetSize() < output.StreamingThreshold/2
 }
 
-// hasSentRequest reports whether the open retry scope has asked storage, which then has compared its schema version.
+// hasSentRequest reports whether the running statement has asked storage, which then has compared its schema version.
 func (v *Verifier) hasSentRequest() bool {
 	r := v.runner
 	return r.retryScope.isRestarted || r.storage.GetRoundTripCount() != r.retryScope.startRoundTripCount

@@ -23,9 +23,10 @@ const (
 // changeStream is the end of a change stream (see message.StreamEvent). The tenant's mutex guards it. It has ended unless it is
 // view.stream, and that view is the only one through which its leadership writes the database.
 type changeStream struct {
-	id          uint64
-	view        *view
-	incarnation kv.Version
+	id   uint64
+	view *view
+	// The stream ends with any other value of these fields of the header, so it has no version that home would refuse.
+	incarnation, recoveryVersion kv.Version
 	// events starts at startOffset, which may lie within an event. Its bytes are never overwritten.
 	events      []byte
 	startOffset uint64
@@ -66,7 +67,7 @@ func (s *changeStream) dropEventsBefore(offset uint64) {
 
 func (v *view) startStreamLocked() {
 	server := v.leader.server
-	v.stream = &changeStream{id: server.config.Random() | 1, view: v, incarnation: v.header.Incarnation}
+	v.stream = &changeStream{id: server.config.Random() | 1, view: v, incarnation: v.header.Incarnation, recoveryVersion: v.header.RecoveryVersion}
 	server.streams.mutex.Lock()
 	defer server.streams.mutex.Unlock()
 	if server.streams.streams == nil {
@@ -94,7 +95,7 @@ func (v *view) publishLocked(applied *proposal) {
 		return
 	}
 	isOwn := applied.getIncarnation() == stream.incarnation
-	if v.header == nil || v.header.Incarnation != stream.incarnation || isOwn && applied.isReclaim {
+	if v.header == nil || v.header.Incarnation != stream.incarnation || v.header.RecoveryVersion != stream.recoveryVersion || isOwn && applied.isReclaim {
 		v.endStreamLocked()
 		return
 	}
