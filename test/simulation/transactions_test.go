@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/workload/client"
 )
 
@@ -63,25 +64,52 @@ var lockingStatements = [][]string{
 // TestTransactions runs random interactive transactions and pipelines on one contended database, under faults.
 func TestTransactions(t *testing.T) {
 	runSeeds(t, func(s *simulation) {
-		c := s.startCluster("source", 3, s.objectStore.formatURL("backup"))
-		c.createDatabaseWithSchema(ticketDatabase, ticketSchema)
-		w := &ticketWorkload{
-			cluster: c, seriesCount: chooseOne(s.random, 1, 3, 8), locksSeries: s.random.IntN(5) == 0,
-			maxIdleTime: chooseOne(s.random, 20*time.Millisecond, time.Second, 3*time.Second, 15*time.Second),
-		}
-		clients := make([]*ticketClient, chooseOne(s.random, 3, 8))
-		for index := range clients {
-			clients[index] = &ticketClient{ticketWorkload: w, random: s.makeRandom(fmt.Sprint("ticket", index))}
-		}
-		stopClients := startLoops(len(clients), func(index int) time.Duration {
-			clients[index].runTransaction()
-			return drawDuration(clients[index].random, 600*time.Millisecond)
-		})
-		c.injectFaults(time.Minute, leaderFaults...)
-		stopClients()
-		c.checkConsistency()
-		c.retryUntilSuccess("the final read", w.checkTables)
+		w := startTicketCluster(s)
+		w.seriesCount, w.locksSeries, w.pipelineInterval = chooseOne(s.random, 1, 3, 8), s.random.IntN(5) == 0, 4
+		w.maxIdleTime = chooseOne(s.random, 20*time.Millisecond, time.Second, 3*time.Second, 15*time.Second)
+		w.checkError = s.requireDocumentedError
+		w.runClients(chooseOne(s.random, 3, 8), func() { w.injectFaults(time.Minute, leaderFaults...) })
 	})
+}
+
+// TestDenseTransactions has more clients and pipelines, and no fault, which would discard a lock table in a deadlock or a livelock.
+func TestDenseTransactions(t *testing.T) {
+	runSeeds(t, func(s *simulation) {
+		w := startTicketCluster(s)
+		w.seriesCount, w.pipelineInterval = chooseOne(s.random, 1, 3, 8), 2
+		w.maxIdleTime = chooseOne(s.random, 20*time.Millisecond, 200*time.Millisecond, time.Second)
+		w.checkError = s.requireConflictError
+		w.runClients(8+s.random.IntN(13), func() { time.Sleep(time.Minute) })
+	})
+}
+
+// requireConflictError reports each error that neither a conflict nor a timeout of sendWithTimeout explains.
+func (s *simulation) requireConflictError(err error) {
+	if err != nil && !slices.Contains([]sqlstate.Code{"40001", "40P01", "55P03", "57014"}, client.GetSQLState(err)) {
+		s.reportViolation("unexpected error without a fault: %v", err)
+	}
+}
+
+func startTicketCluster(s *simulation) *ticketWorkload {
+	c := s.startCluster("source", 3, s.objectStore.formatURL("backup"))
+	c.createDatabaseWithSchema(ticketDatabase, ticketSchema)
+	return &ticketWorkload{cluster: c}
+}
+
+// runClients runs clientCount clients until action returns, and then checks the database.
+func (w *ticketWorkload) runClients(clientCount int, action func()) {
+	clients := make([]*ticketClient, clientCount)
+	for index := range clients {
+		clients[index] = &ticketClient{ticketWorkload: w, random: w.makeRandom(fmt.Sprint("ticket", index))}
+	}
+	stopClients := startLoops(len(clients), func(index int) time.Duration {
+		clients[index].runTransaction()
+		return drawDuration(clients[index].random, 600*time.Millisecond)
+	})
+	action()
+	stopClients()
+	w.checkConsistency()
+	w.retryUntilSuccess("the final read", w.checkTables)
 }
 
 // leaderFaults end the leadership that holds the lock table of ticketDatabase.
@@ -107,6 +135,10 @@ type ticketWorkload struct {
 	*cluster
 	seriesCount int
 	maxIdleTime time.Duration
+	// One in pipelineInterval transactions is a pipeline.
+	pipelineInterval int
+	// checkError reports the errors that the scenario does not explain.
+	checkError func(error)
 	// locksSeries makes every transaction use sendLockedBody.
 	locksSeries bool
 	// transactions has each *ticketTransaction that has or may have committed, by token.
@@ -213,7 +245,7 @@ func (c *ticketClient) sendWithTimeout(counterID int) {
 	c.sendStatements(counterID, fmt.Sprint(`SET LOCAL `, chooseOne(c.random, "statement", "lock"), `_timeout = `, 1+drawDuration(c.random, 300*time.Millisecond).Milliseconds()),
 		`SELECT value FROM counters WHERE id = {counter} FOR UPDATE`, `SET LOCAL statement_timeout = 0`, `SET LOCAL lock_timeout = 0`)
 	if client.HadNoEffect(c.err) {
-		c.requireDocumentedError(c.err)
+		c.checkError(c.err)
 		c.err = nil
 		c.sendStatements(0, `ROLLBACK TO attempt`)
 	}
@@ -248,13 +280,13 @@ func (c *ticketClient) runTransaction() {
 			c.connection, err = c.client.Connect(ctx, ticketDatabase)
 			return err
 		}); err != nil {
-			c.requireDocumentedError(err)
+			c.checkError(err)
 			return
 		}
 	}
 	c.connection.SetDeadline(time.Now().Add(retryTimeout))
 	c.current = &ticketTransaction{token: fmt.Sprint(c.random.Int64()), series: fmt.Sprint(c.random.IntN(c.seriesCount))}
-	c.isPipeline, c.err = c.random.IntN(4) == 0, nil
+	c.isPipeline, c.err = c.random.IntN(c.pipelineInterval) == 0, nil
 	run := c.runBlock
 	if c.isPipeline {
 		run = c.runPipeline
@@ -267,10 +299,10 @@ func (c *ticketClient) runTransaction() {
 		}
 	}
 	c.logger.Info("transaction", "token", c.current.token, "statements", strings.Join(c.current.statements, "; "), "error", c.err)
-	c.requireDocumentedError(c.err)
 	if errors.Is(c.err, os.ErrDeadlineExceeded) {
 		c.reportViolation("transaction %s has not ended within %v", c.current.token, retryTimeout)
 	}
+	c.checkError(c.err)
 }
 
 func (c *ticketClient) runBlock() (mayHaveCommitted bool) {

@@ -71,28 +71,69 @@ func (t *Table) findCycle(start *Owner) (cycle []edge) {
 	return nil
 }
 
-// isAwaited reports whether a request may wait for a granted lock of owner.
-func (t *Table) isAwaited(owner *Owner) (isAwaited bool) {
-	if slices.ContainsFunc(t.waiters, func(waiter *Owner) bool { return slices.Contains(waiter.yieldedTo, owner) }) {
-		return true
+// findDeadlockedWaiter returns a member of any cycle, or nil. It lists the edges of each waiter at most once.
+func (t *Table) findDeadlockedWaiter() *Owner {
+	isOnPath := map[*Owner]bool{}
+	var search func(*Owner) *Owner
+	search = func(waiter *Owner) *Owner {
+		if isMember, isVisited := isOnPath[waiter]; isMember {
+			return waiter
+		} else if isVisited || waiter.request == nil {
+			return nil
+		}
+		isOnPath[waiter] = true
+		for _, next := range t.listEdges(waiter) {
+			if member := search(next.holder); member != nil {
+				return member
+			}
+		}
+		isOnPath[waiter] = false
+		return nil
 	}
-	for index := 0; index < len(owner.locks) && !isAwaited; index++ {
-		if held := owner.locks[index]; held.Mode != message.ModeAdmission {
-			t.visitOverlapping(held.Span, func(other *lock) bool {
-				isAwaited = !other.isGranted && other.owner != owner && getConflict(held, other) != noConflict
-				return !isAwaited
-			})
+	for _, waiter := range t.waiters {
+		// A request queues only behind earlier ones, so each cycle has a granted lock.
+		if !t.isAwaited(waiter) {
+			continue
+		} else if member := search(waiter); member != nil {
+			return member
 		}
 	}
+	return nil
+}
+
+// isAwaited reports whether a request that can be in a cycle may wait for a granted lock of owner.
+func (t *Table) isAwaited(owner *Owner) bool {
+	return slices.ContainsFunc(owner.locks, t.isLockAwaited) ||
+		slices.ContainsFunc(t.waiters, func(waiter *Owner) bool { return slices.Contains(waiter.yieldedTo, owner) })
+}
+
+// isLockAwaited ignores the queue of the restart lock. Whatever waits behind that queue conflicts with held too.
+func (t *Table) isLockAwaited(held *lock) (isAwaited bool) {
+	t.visitOverlapping(held.Span, func(other *lock) bool {
+		isAwaited = !other.isGranted && other.owner != held.owner && getConflict(held, other) != noConflict &&
+			(!held.isRestartLock() || !other.owner.awaitsOnlyRestartLock())
+		return !isAwaited
+	})
 	return isAwaited
 }
 
-// resolveDeadlocks breaks every cycle that the new request of start closes. Only a new request can close one: a grant
-// adds edges only to an owner that does not wait.
-func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
-	if len(t.waiters) == 1 || !t.isAwaited(start) {
+// searchInterval bounds the life of a cycle that neither a new request nor a known other cause has closed.
+const searchInterval = time.Second
+
+// resolveAllDeadlocks breaks the cycles that no new request has closed. A confirmed prediction and settleChangedLocks add edges
+// between waiters. A grant adds edges only to an owner that does not wait.
+func (t *Table) resolveAllDeadlocks(now time.Duration) {
+	if now < t.nextSearchAt && !t.statistics.hasNewConfirmation {
 		return
 	}
+	for member := t.findDeadlockedWaiter(); member != nil; member = t.findDeadlockedWaiter() {
+		t.resolveDeadlocks(member, now)
+	}
+	t.nextSearchAt, t.statistics.hasNewConfirmation = now+searchInterval, false
+}
+
+// resolveDeadlocks breaks every cycle through start.
+func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
 	for starts := []*Owner{start}; len(starts) > 0; {
 		var cycle []edge
 		if starts[0].request != nil {
@@ -107,7 +148,7 @@ func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
 		case !broken.isHeld:
 			broken.waiter.request.bypassesQueue = true
 		case broken.isRetained:
-			t.restartWithRowLocks(broken, now)
+			t.restartWithRowLocks(broken.holder, now)
 		case !broken.isLikely:
 			t.demoteUpdateLocks(broken, demotesUnconfirmed)
 		case !broken.isFirm:
@@ -119,7 +160,7 @@ func (t *Table) resolveDeadlocks(start *Owner, now time.Duration) {
 		case broken.holder.canRetainLocks() && t.demoteBlockedReads(broken.holder):
 			t.unsettled = append(t.unsettled, broken.holder)
 		case broken.holder.canRetainLocks() && slices.ContainsFunc(broken.holder.request.locks, (*lock).isSingleRowLock):
-			t.restartWithRowLocks(broken, now)
+			t.restartWithRowLocks(broken.holder, now)
 		default:
 			if broken.isVisible || !broken.holder.locker.IsReplayable {
 				t.recordFailure(broken.holder, cycle)

@@ -50,7 +50,7 @@ func (t *Table) escalate(owner *Owner, locks []message.Lock) []message.Lock {
 	for _, requested := range locks {
 		// Every request is compared with every span.
 		isWhole := t.size >= 2*maxTableSize || len(escalated) >= maxEscalatedCount || len(t.index.spans) >= maxSpanCount
-		if requested.Mode > message.ModeCommit && !isWhole {
+		if (requested.Mode > message.ModeCommit || (&lock{Lock: requested}).isRestartLock()) && !isWhole {
 			escalated = append(escalated, requested)
 			continue
 		}

@@ -39,6 +39,7 @@ func (t *Table) Tick(now time.Duration) {
 		}
 	}
 	t.settle(now)
+	t.resolveAllDeadlocks(now)
 	if invariants.Enabled {
 		t.checkInvariants()
 	}

@@ -57,7 +57,7 @@ func (t *Table) Acquire(owner *Owner, locks []message.Lock, now time.Duration) O
 	outcome := t.admit(owner, now)
 	if outcome == Granted {
 		t.releaseRevisitedPatches(owner, locks, now)
-		outcome = t.submit(owner, t.prepare(owner, locks), owner.locker.IsNoWait, now)
+		outcome = t.submitRestartLockFirst(owner, t.prepare(owner, locks), now)
 	}
 	return outcome
 }
@@ -169,7 +169,9 @@ func (t *Table) submit(owner *Owner, locks []*lock, isNoWait bool, now time.Dura
 		t.finishRequest(owner, Unavailable)
 	default:
 		t.statistics.contention.recordWait(owner)
-		t.resolveDeadlocks(owner, now)
+		if len(t.waiters) > 1 && t.isAwaited(owner) {
+			t.resolveDeadlocks(owner, now)
+		}
 	}
 	t.settle(now)
 	if owner.request != nil {

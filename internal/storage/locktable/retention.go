@@ -11,6 +11,9 @@ import (
 // writes it. The statement is always the victim, since the block would fail. If it released its row locks each time, it
 // could finish only at an instant at which no block holds any of its rows.
 
+// maxRetainingRestartCount bounds the consecutive calls of restartWithRowLocks, which the coordinator does not count as attempts.
+const maxRetainingRestartCount = 100
+
 // isRestartedStatement reports whether the owner is an autocommit statement that locks its reads after restarts. It can restart
 // again, and detects lost locks by its token.
 func (o *Owner) isRestartedStatement() bool {
@@ -45,22 +48,43 @@ func (l *lock) isSingleRowLock() bool {
 	return (l.Mode == message.ModeRow || l.Mode == message.ModeRowShare) && l.Span.IsPoint()
 }
 
-// restartWithRowLocks ends broken.holder, and with it its token. A new owner of the same transaction gets its lock in
-// queryLockSpan, and the row locks that it holds or has requested without a conflict, except those that broken.waiter needs.
+// submitRestartLockFirst is submit, but requests the restart lock alone. Its waiter then holds nothing, and no other request
+// queues behind it, so it is in no cycle that a restart of the holder would leave intact.
+func (t *Table) submitRestartLockFirst(owner *Owner, locks []*lock, now time.Duration) Outcome {
+	if index := slices.IndexFunc(locks, (*lock).isRestartLock); index >= 0 && len(locks) > 1 {
+		if outcome := t.submit(owner, []*lock{locks[index]}, owner.locker.IsNoWait, now); outcome != Granted {
+			return outcome
+		}
+		locks = slices.Delete(locks, index, index+1)
+	}
+	return t.submit(owner, locks, owner.locker.IsNoWait, now)
+}
+
+// awaitsOnlyRestartLock requires a request.
+func (o *Owner) awaitsOnlyRestartLock() bool {
+	return len(o.locks) == 0 && len(o.request.locks) == 1 && o.request.locks[0].isRestartLock()
+}
+
+// restartWithRowLocks ends victim, and with it its token. A new owner of the same transaction gets its lock in queryLockSpan,
+// and the row locks that it holds or has requested without a conflict, except those that another request awaits. The new
+// owner is therefore in no cycle until another transaction makes a request.
 // The coordinator requests all of its locks again and validates its reads, as after any loss.
-func (t *Table) restartWithRowLocks(broken edge, now time.Duration) {
-	victim, isContested := broken.holder, map[*lock]bool{}
-	t.visitBlockers(victim, func(requested, _ *lock, _ conflict) { isContested[requested] = true })
-	t.visitBlockers(broken.waiter, func(_, blocking *lock, _ conflict) { isContested[blocking] = true })
+func (t *Table) restartWithRowLocks(victim *Owner, now time.Duration) {
+	if victim.retainingRestartCount == maxRetainingRestartCount {
+		t.finishRequest(victim, Deadlock)
+		return
+	}
+	isBlocked := map[*lock]bool{}
+	t.visitBlockers(victim, func(requested, _ *lock, _ conflict) { isBlocked[requested] = true })
 	var retained []message.Lock
 	for _, candidate := range slices.Concat(victim.locks, victim.request.locks) {
-		if !isContested[candidate] && (candidate.isSingleRowLock() || candidate.isRestartLock()) {
+		if !isBlocked[candidate] && (candidate.isSingleRowLock() || candidate.isRestartLock()) && !t.isLockAwaited(candidate) {
 			retained = append(retained, candidate.Lock)
 		}
 	}
 	t.end(victim)
 	successor := t.Enter(victim.txnID, &victim.locker, now)
-	successor.expiresAt, successor.grantSerial = victim.expiresAt, t.IssueSerial()
+	successor.expiresAt, successor.grantSerial, successor.retainingRestartCount = victim.expiresAt, t.IssueSerial(), victim.retainingRestartCount+1
 	t.importLocks(successor, retained)
 	for _, held := range successor.locks {
 		held.isRetained = true

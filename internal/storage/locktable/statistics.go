@@ -30,6 +30,8 @@ type statistics struct {
 	shapes, olderShapes map[uint32]*shape
 	blockCount          int
 	contention          contention
+	// hasNewConfirmation is set from the confirmation of a prediction, which can add waits, until resolveAllDeadlocks.
+	hasNewConfirmation bool
 }
 
 type shape struct {
@@ -51,9 +53,10 @@ func weakenPrediction(p *message.Prediction, isContended bool) {
 }
 
 // creditWrite counts each owner once.
-func (s *shape) creditWrite(owner *Owner) {
-	if p := &s.PrecedesWrite; s.creditedOwner != owner.arrival {
-		s.creditedOwner, p.RemainingCount = owner.arrival, min(p.RemainingCount+renewedTrustCount, maxTrustCount)
+func (s *statistics) creditWrite(read *shape, owner *Owner) {
+	if p := &read.PrecedesWrite; read.creditedOwner != owner.arrival {
+		read.creditedOwner, p.RemainingCount = owner.arrival, min(p.RemainingCount+renewedTrustCount, maxTrustCount)
+		s.hasNewConfirmation = s.hasNewConfirmation || !p.IsConfirmed && p.RemainingCount > 0
 		p.IsConfirmed = p.RemainingCount > 0
 	}
 }
@@ -130,8 +133,8 @@ func (s *statistics) recordOverlap(read, write *lock) {
 	isWritten := write.Mode == message.ModeRow && read.Span.IsPoint() || write.Mode.IsWrite() && !write.isTentative() && getWriteConflict(read, write) != noConflict
 	if read.Mode.IsRead() && read.Shape != 0 && isWritten && !read.isCredited {
 		read.isCredited = true
-		s.getRead(&read.Lock).creditWrite(read.owner)
-		s.getRead(&message.Lock{Span: queryLockSpan, LockOrigin: read.LockOrigin}).creditWrite(read.owner)
+		s.creditWrite(s.getRead(&read.Lock), read.owner)
+		s.creditWrite(s.getRead(&message.Lock{Span: queryLockSpan, LockOrigin: read.LockOrigin}), read.owner)
 	}
 }
 

@@ -37,6 +37,8 @@ type Table struct {
 	// finishedIDs is a ring. Without it, a delayed request would hold its locks for a whole lease.
 	finishedIDs   []uint64
 	finishedCount int
+	// nextSearchAt is the time from which Tick calls resolveAllDeadlocks.
+	nextSearchAt time.Duration
 	// size is the memory of the locks. nodeSize is its sum over the node's tables.
 	size     int
 	nodeSize *atomic.Int64
@@ -76,6 +78,8 @@ type Owner struct {
 	admittedAt      time.Duration
 	admissionSerial uint64
 	demotion        demotion
+	// retainingRestartCount is the number of the transaction's owners that restartWithRowLocks has ended.
+	retainingRestartCount int
 	// isPinned keeps the locks of a commit that has its version, whatever its coordinator does.
 	isPinned bool
 	// isTerminated marks an owner that holds nothing, and remains to refuse the transaction's requests.
@@ -264,6 +268,14 @@ func (t *Table) RollBack(owner *Owner, locker *message.Locker, now time.Duration
 		return false
 	})
 	t.importLocks(owner, retained)
+	t.settleChangedLocks(owner, now)
+}
+
+// settleChangedLocks follows the conversion of the owner's locks to read locks, which can conflict with other requests than before.
+func (t *Table) settleChangedLocks(owner *Owner, now time.Duration) {
+	if owner.request != nil {
+		t.nextSearchAt = now
+	}
 	t.unsettleDependents(owner)
 	t.settle(now)
 }
@@ -278,8 +290,7 @@ func (t *Table) ReleaseRows(owner *Owner, rows []message.Lock, now time.Duration
 			}
 		}
 	}
-	t.unsettleDependents(owner)
-	t.settle(now)
+	t.settleChangedLocks(owner, now)
 }
 
 // appendOverlaps appends the parts of locks that lie in span.
