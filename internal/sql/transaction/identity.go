@@ -21,7 +21,7 @@ func (s *SessionState) GetSessionRole() catalog.OID {
 
 // SetSessionRole precedes the first statement of a login other than the owner's.
 func (s *SessionState) SetSessionRole(roleOID catalog.OID) {
-	s.loginRoleOID, s.applied = roleOID, appliedState{}
+	s.loginRoleOID, s.applied, s.role = roleOID, appliedState{}, resolvedRole{}
 	s.applyState()
 }
 
