@@ -54,3 +54,40 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 		session.Run("ROLLBACK")
 	}
 }
+
+func TestLoginStartsInARoleThatTheOwnerCannotSet(t *testing.T) {
+	ownerURL, otherURL := startProtectedDatabase(t)
+	sqltest.Connect(t, ownerURL).Run(`CREATE ROLE reader BYPASSRLS; GRANT SELECT ON note TO reader;
+		CREATE USER worker NOINHERIT PASSWORD 'secret' IN ROLE reader; ALTER ROLE worker SET role = reader`)
+	worker := sqltest.Connect(t, makeRoleURL(t, otherURL, "worker", "secret"))
+	require.Equal(t, "reader 2", worker.Run("SELECT current_user || ' ' || count(*) FROM note"))
+}
+
+func TestIndexFunctionLeavesNothingInTheSession(t *testing.T) {
+	owner := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
+	owner.Run(`CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (id int REFERENCES parent INITIALLY DEFERRED);
+		CREATE FUNCTION run_action() RETURNS void LANGUAGE plpgsql AS 'BEGIN END';
+		CREATE FUNCTION get_key(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN PERFORM run_action(); RETURN id; END';
+		CREATE TABLE item (id int); INSERT INTO item VALUES (1); CREATE INDEX ON item (get_key(id))`)
+	for _, step := range []struct{ action, expectedCode string }{
+		{"INSERT INTO child VALUES (1)", "42501"},
+		{"INSERT INTO child VALUES (1); RAISE 'failed'", "P0001"},
+		{"SET search_path = pg_catalog", ""},
+		{"CREATE TEMP TABLE child ()", ""}, // The check reports the error as a row.
+	} {
+		owner.Run("CREATE OR REPLACE FUNCTION run_action() RETURNS void LANGUAGE plpgsql AS $$ BEGIN " + step.action + "; END $$")
+		require.Equal(t, step.expectedCode, owner.TryRun("SELECT * FROM baltradb_check_indexes()"), step.action)
+		require.Equal(t, "0", owner.Run("SELECT count(id) FROM child"), step.action)
+	}
+}
+
+func TestIndexFunctionUsesTheLoginDefaultsOfTheOwner(t *testing.T) {
+	owner := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
+	owner.Run(`CREATE SCHEMA helpers; CREATE FUNCTION helpers.get_day(moment timestamptz) RETURNS date RETURN moment::date;
+		ALTER DATABASE app SET search_path = helpers; ALTER DATABASE app SET timezone = 'Asia/Tokyo';
+		CREATE FUNCTION get_key(moment timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN get_day(moment); END';
+		CREATE TABLE visit (moment timestamptz, EXCLUDE (get_key(moment) WITH =)); INSERT INTO visit VALUES ('2024-01-01 23:00Z')`)
+	require.Equal(t, "23P01", owner.TryRun("INSERT INTO visit VALUES ('2024-01-02 01:00Z')"))
+	owner.Run("INSERT INTO visit VALUES ('2024-01-01 01:00Z'); SET search_path = ''; DELETE FROM public.visit")
+	require.Equal(t, "0", owner.Run("SELECT count(*) FROM baltradb_check_indexes()"))
+}

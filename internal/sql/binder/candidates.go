@@ -64,7 +64,9 @@ func ListFunctions(schemas *catalog.Catalog, path catalog.SearchPath, schemaName
 			continue
 		}
 		for _, function := range schemas.FindFunctionsInSchema(schema.OID, name) {
-			functions = append(functions, DescribeUserFunction(function))
+			if !schemas.IsHidden(path, schemaName, function.OID) {
+				functions = append(functions, DescribeUserFunction(function))
+			}
 		}
 		for extension := range schemas.IterateExtensions() {
 			if extension.SchemaOID == schema.OID {

@@ -22,6 +22,8 @@ type SearchPath struct {
 	Schemas []string
 	// RoleOID, unless it is 0, needs USAGE on a schema to look up a name in it.
 	RoleOID OID
+	// TrustedOwnerOIDs, unless it is nil, hides the objects of all other roles from unqualified names.
+	TrustedOwnerOIDs []OID
 }
 
 // MakeSearchPath returns a path that needs no privilege.
@@ -29,7 +31,20 @@ func MakeSearchPath(schemas ...string) SearchPath { return SearchPath{Schemas: s
 
 // Equal reports whether both paths find the same objects in any catalog.
 func (p SearchPath) Equal(other SearchPath) bool {
-	return p.RoleOID == other.RoleOID && slices.Equal(p.Schemas, other.Schemas)
+	return p.RoleOID == other.RoleOID && slices.Equal(p.Schemas, other.Schemas) && slices.Equal(p.TrustedOwnerOIDs, other.TrustedOwnerOIDs)
+}
+
+// IsHidden reports whether path.TrustedOwnerOIDs hides the object with the given OID from a name whose qualifier is schemaName.
+func (c *Catalog) IsHidden(path SearchPath, schemaName string, oid OID) bool {
+	if path.TrustedOwnerOIDs == nil || schemaName != "" || oid < FirstUserOID {
+		return false
+	}
+	object := c.GetObject(oid)
+	if object == nil {
+		object = c.GetOwningTable(oid)
+	}
+	ownerOID := object.GetHeader().GetOwner()
+	return ownerOID != path.RoleOID && !slices.Contains(path.TrustedOwnerOIDs, ownerOID)
 }
 
 // FindSchema returns the named schema, or nil.
@@ -127,7 +142,7 @@ func (c *Catalog) FindRelationInSchema(schemaOID OID, name string) Relation {
 // FindRelation returns the first relation with the given name, or the zero value. schemaName may be empty.
 func (c *Catalog) FindRelation(path SearchPath, schemaName, name string) Relation {
 	for _, schema := range c.GetRelationSchemas(path, schemaName) {
-		if relation := c.FindRelationInSchema(schema.OID, name); relation.Exists() {
+		if relation := c.FindRelationInSchema(schema.OID, name); relation.Exists() && !c.IsHidden(path, schemaName, relation.GetHeader().OID) {
 			return relation
 		}
 	}
@@ -175,7 +190,7 @@ func (c *Catalog) FindFunctions(path SearchPath, schemaName, name string) []*Fun
 			functions = append(functions, c.FindFunctionsInSchema(schema.OID, name)...)
 		}
 	}
-	return functions
+	return slices.DeleteFunc(functions, func(function *Function) bool { return c.IsHidden(path, schemaName, function.OID) })
 }
 
 // FindFunctionsInSchema returns the user-defined functions and procedures of one schema with the given name.

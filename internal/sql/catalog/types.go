@@ -99,7 +99,7 @@ func (c *Catalog) FindTypeInSchema(schemaOID OID, name string) *types.Type {
 // FindType returns the first type with the given pg_type.typname, or nil. schemaName may be empty.
 func (c *Catalog) FindType(path SearchPath, schemaName, name string) *types.Type {
 	for _, schema := range c.GetRelationSchemas(path, schemaName) {
-		if found := c.FindTypeInSchema(schema.OID, name); found != nil {
+		if found := c.FindTypeInSchema(schema.OID, name); found != nil && !c.IsHidden(path, schemaName, GetDefiningOID(found)) {
 			return found
 		}
 	}

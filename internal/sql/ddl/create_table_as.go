@@ -132,6 +132,14 @@ func (t *tableEditor) loadRows(options plan.Options, query *pg.Node) (rowCount i
 				return err
 			})
 		}
+		if saved.Kind == catalog.KindMaterializedView {
+			mode, err := t.NewViewMode(saved, statement.FunctionOIDs)
+			if err != nil {
+				return err
+			}
+			loadUnrestricted := load
+			load = func() error { return t.RunRestricted(mode, loadUnrestricted) }
+		}
 		if t.isNew {
 			return t.runWithNestedChanges([]*catalog.Table{saved}, load)
 		}

@@ -288,7 +288,9 @@ func dispatchChange(node *pg.Node) (string, handler) {
 
 // prepareChange precedes a change of the object with the given OID, or of its storage.
 func (e *executor) prepareChange(oid catalog.OID) error {
-	if catalog.IsTemporary(oid) || e.isSchemaLocked {
+	if catalog.IsTemporary(oid) && e.Identity.IsRestricted() {
+		return exec.NewRestrictionError("create or change a temporary object")
+	} else if catalog.IsTemporary(oid) || e.isSchemaLocked {
 		return nil
 	}
 	e.isSchemaLocked = true

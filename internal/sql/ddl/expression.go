@@ -105,7 +105,17 @@ func (e *executor) pinCatalog(transform table.Expression) table.Expression {
 	}
 }
 
-// compileText is a table.Compiler.
+// compileIndexText is a table.Compiler.
+func (v *evaluators) compileIndexText(text string) (table.Expression, error) {
+	expression, err := binder.BindStoredExpression(v.executor.getPlanOptions(), binder.ExpressionSite{Clause: "index expressions", Table: v.table}, text)
+	if err != nil {
+		return nil, err
+	}
+	evaluator := exec.NewIndexEvaluator(v.executor.Environment, v.table, expression)
+	v.open = append(v.open, evaluator)
+	return evaluator.Evaluate, nil
+}
+
 func (v *evaluators) compileText(text string) (table.Expression, error) {
 	return v.compileTypedText(text, nil)
 }

@@ -70,7 +70,7 @@ func (t *tableEditor) writeRows(write func(saved *catalog.Table, writer *table.W
 	compiled := &evaluators{executor: t.executor, table: t.getSaved()}
 	defer compiled.close()
 	writer, err := table.NewWriter(table.WriterOptions{
-		Reporter: t.newReporter(compiled.table), Compile: compiled.compileText, IsBuildingIndexes: true})
+		Reporter: t.newReporter(compiled.table), Compile: compiled.compileIndexText, IsBuildingIndexes: true})
 	if err != nil {
 		return err
 	}

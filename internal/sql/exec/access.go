@@ -48,6 +48,7 @@ func (e *execution) callUserFunction(call *builtins.Call, args []types.Datum) (t
 }
 
 // SwitchToOwner makes the owner of object the current user, who cannot use SET ROLE, until the returned function is called.
+// The session's settings stay, so the code of an index or a materialized view needs RunRestricted too.
 func (e *Environment) SwitchToOwner(object catalog.Object) (restore func()) {
 	previous := e.Identity.SwapDefiner(object.GetHeader().GetOwner())
 	return func() { e.Identity.SwapDefiner(previous) }
@@ -61,6 +62,10 @@ type Identity interface {
 	GetSessionRole() catalog.OID
 	// GetSettings returns the run-time parameters in effect.
 	GetSettings() *settings.Values
+	// EnterRestrictedMode applies mode until restore is called, which also undoes every later change of the settings.
+	EnterRestrictedMode(mode *RestrictedMode) (restore func())
+	// IsRestricted reports whether a RestrictedMode applies.
+	IsRestricted() bool
 }
 
 // GetViewer returns the recipient of the errors that report a violated constraint.

@@ -21,6 +21,8 @@ type ConflictQuery struct {
 	scope     ConflictScope
 	// rangePosition is the result of findRangeKey. Unless it is -1, the statement is that of formatRangeQuery.
 	rangePosition int
+	// restrictedTable is the index's table if its expressions can run a user's function, and otherwise nil.
+	restrictedTable *catalog.Table
 }
 
 // ConflictScope selects the first of the two rows of a ConflictQuery.
@@ -72,11 +74,30 @@ func CompileConflictQuery(environment *Environment, definition *catalog.Table, i
 		return nil, err
 	}
 	statement, err := Compile(options, node)
-	return &ConflictQuery{statement, len(index.Keys), scope, rangePosition}, err
+	query := &ConflictQuery{statement: statement, keyCount: len(index.Keys), scope: scope, rangePosition: rangePosition}
+	if err == nil && index.HasExpressions() && (statement.CallsUserFunctions || len(statement.TypeDefinerOIDs) > 0) {
+		query.restrictedTable = definition
+	}
+	return query, err
 }
 
 // Find returns the key values of two conflicting rows, or nil.
 func (q *ConflictQuery) Find(environment *Environment, key []types.Datum) (first, second []types.Datum, err error) {
+	if q.restrictedTable == nil {
+		return q.runSearch(environment, key)
+	}
+	mode, err := environment.newIndexMode(q.restrictedTable, q.statement.FunctionOIDs)
+	if err != nil {
+		return nil, nil, err
+	}
+	err = environment.RunRestricted(mode, func() (err error) {
+		first, second, err = q.runSearch(environment, key)
+		return err
+	})
+	return first, second, err
+}
+
+func (q *ConflictQuery) runSearch(environment *Environment, key []types.Datum) (first, second []types.Datum, err error) {
 	cursor, err := q.statement.Start(environment, key)
 	if err != nil {
 		return nil, nil, err

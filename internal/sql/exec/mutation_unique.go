@@ -42,6 +42,9 @@ func (w *tableWriter) queueKeyChecks(oldRow, row []types.Datum) error {
 
 // getChangedKey returns the key values of row, or nil if the index omits the row or has the same entry for oldRow.
 func getChangedKey(encoder *table.IndexEncoder, oldRow, row []types.Datum) ([]types.Datum, error) {
+	if oldRow != nil && encoder.IsUnaffected(oldRow, row) {
+		return nil, nil
+	}
 	values, isIndexed, err := encoder.GetKeyValues(row)
 	if !isIndexed {
 		return nil, err

@@ -35,6 +35,8 @@ type tableWriter struct {
 	// These parallel the fields of target, with nil where target has no expression.
 	defaults, generated, checks, triggerConditions []*Evaluator
 	evaluators                                     []*Evaluator // All of the above, and those of indexes.
+	// generationInputs has, by position, the positions that the expression of a generated column reads.
+	generationInputs [][]int
 
 	// events points to ownEvents of the statement's first writer of the table. Each common table has its own writer.
 	events    *tableEvents
@@ -42,6 +44,8 @@ type tableWriter struct {
 	// isIsolated is set if nothing else in the statement writes before it ends, so that a row needs no second look.
 	isIsolated          bool
 	hasAfterRowTriggers bool
+	// hasBeforeUpdateTriggers is set if a trigger can change the columns that an update does not assign.
+	hasBeforeUpdateTriggers bool
 	// lastParentKeys has the key that each outbound reference required last.
 	lastParentKeys [][]byte
 	parentKey      []byte
@@ -68,6 +72,7 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 		}
 		w.defaults = append(w.defaults, w.addEvaluator(expression))
 		w.generated = append(w.generated, w.addEvaluator(target.Generated[position]))
+		w.generationInputs = append(w.generationInputs, listInputPositions(target.Generated[position]))
 		if target.Table.Columns[position].Type.ContainsDomain {
 			w.domainPositions = append(w.domainPositions, position)
 		}
@@ -86,6 +91,8 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 	for _, trigger := range target.Triggers {
 		w.triggerConditions = append(w.triggerConditions, w.addEvaluator(trigger.Condition))
 		w.hasAfterRowTriggers = w.hasAfterRowTriggers || trigger.Type&(beforeRow|insteadOfRow) == afterRow
+		const beforeRowUpdate = beforeRow | catalog.TriggerOnUpdate
+		w.hasBeforeUpdateTriggers = w.hasBeforeUpdateTriggers || trigger.Type&beforeRowUpdate == beforeRowUpdate
 	}
 	if target.Table.Primary == nil {
 		return w, nil
@@ -94,10 +101,25 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 	w.rows, err = table.NewWriter(table.WriterOptions{
 		Reporter: table.Reporter{Table: target.Table, SchemaName: target.SchemaName},
 		Compile: func(text string) (table.Expression, error) {
-			return w.addEvaluator(target.IndexExpressions[text]).Evaluate, nil
+			return w.addIndexEvaluator(text).Evaluate, nil
 		},
+		ListInputPositions: func(text string) []int { return listInputPositions(target.IndexExpressions[text]) },
 	})
 	return w, err
+}
+
+// listInputPositions returns the positions of the columns that expression, which may be nil, reads.
+func listInputPositions(expression *plan.Expression) (positions []int) {
+	if expression == nil {
+		return nil
+	}
+	columns := expression.Root.CollectColumns()
+	for position, input := range expression.Inputs {
+		if columns.Contains(input) {
+			positions = append(positions, position)
+		}
+	}
+	return positions
 }
 
 func (w *tableWriter) addEvaluator(expression *plan.Expression) *Evaluator {
@@ -204,17 +226,28 @@ func newInvalidIndexError(index *catalog.Index) error {
 		WithHint("Run REINDEX INDEX. If that reports duplicates, delete them first, or drop the index.")
 }
 
-// completeRow computes the generated columns of row, and checks its domains and its NOT NULL and CHECK constraints.
-// oldRow is nil for a new row.
-func (w *tableWriter) completeRow(oldRow, row []types.Datum, convertedPositions []int) (err error) {
-	definition := w.target.Table
+// computeGeneratedColumns follows PostgreSQL, where an update keeps the values whose inputs it cannot have changed.
+func (w *tableWriter) computeGeneratedColumns(oldRow, row []types.Datum, assignedPositions []int) (err error) {
+	isAssigned := func(position int) bool { return slices.Contains(assignedPositions, position) }
 	for position, generated := range w.generated {
 		if generated == nil {
 			continue
 		}
-		if row[position], err = generated.Evaluate(row); err != nil {
+		if oldRow != nil && !w.hasBeforeUpdateTriggers && !slices.ContainsFunc(w.generationInputs[position], isAssigned) {
+			row[position] = oldRow[position]
+		} else if row[position], err = generated.Evaluate(row); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// completeRow computes the generated columns of row, and checks its domains and its NOT NULL and CHECK constraints.
+// oldRow is nil for a new row.
+func (w *tableWriter) completeRow(oldRow, row []types.Datum, assignedPositions, convertedPositions []int) error {
+	definition := w.target.Table
+	if err := w.computeGeneratedColumns(oldRow, row, assignedPositions); err != nil {
+		return err
 	}
 	// Many columns can refer to one large value, which the row's encoding repeats.
 	size := types.GetRowMemorySize(row)
@@ -248,7 +281,7 @@ func (w *tableWriter) completeRow(oldRow, row []types.Datum, convertedPositions 
 			return w.getReporter().NewCheckViolation(definition.Checks[i].Name, row)
 		}
 	}
-	return w.environment.Meter.Step(w.stepsPerRow)
+	return cmp.Or(w.authorizeIndexFunctions(oldRow, row), w.environment.Meter.Step(w.stepsPerRow))
 }
 
 // prepareInsert makes row final and valid. It returns false if a trigger skips the row.
@@ -256,7 +289,7 @@ func (w *tableWriter) prepareInsert(row []types.Datum) (bool, error) {
 	if isKept, err := w.fireBeforeRow(catalog.TriggerOnInsert, nil, row, nil); !isKept {
 		return false, err
 	}
-	err := w.completeRow(nil, row, nil)
+	err := w.completeRow(nil, row, nil, nil)
 	return err == nil, err
 }
 
@@ -299,7 +332,7 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 	if isKept, err := w.fireBeforeRow(catalog.TriggerOnUpdate, old.values, row, assignedPositions); !isKept {
 		return false, err
 	}
-	if err := w.completeRow(old.values, row, convertedPositions); err != nil {
+	if err := w.completeRow(old.values, row, assignedPositions, convertedPositions); err != nil {
 		return false, err
 	}
 	if err := w.checkUnmodified(old, "updated"); err != nil {

@@ -71,10 +71,7 @@ func checkIndexes(c call) (rows [][]any, err error) {
 			continue
 		}
 		checker := &indexChecker{call: c, table: definition}
-		restoreRole := c.SwitchToOwner(definition)
-		err := checker.checkTable()
-		restoreRole()
-		if err != nil {
+		if err := checker.checkTable(); err != nil {
 			return nil, err
 		}
 		rows = append(rows, checker.problems...)
@@ -100,7 +97,7 @@ func (k *indexChecker) compileText(text string) (table.Expression, error) {
 	if err != nil {
 		return nil, err
 	}
-	evaluator := exec.NewEvaluator(k.Environment, expression)
+	evaluator := exec.NewIndexEvaluator(k.Environment, k.table, expression)
 	k.evaluators = append(k.evaluators, evaluator)
 	return evaluator.Evaluate, nil
 }
@@ -143,6 +140,7 @@ func (k *indexChecker) digestRows() ([]entryDigest, error) {
 	writer.SetSession(table.Viewer{}, k.Meter)
 	expected, misplacedCount := make([]entryDigest, len(k.table.Indexes)), 0
 	var primaryKey []byte
+	start := k.Txn.Savepoint()
 	err = table.Scan(k.StatementContext, k.Txn, k.Meter, k.table, nil, func(rowKey []byte, row []types.Datum) (err error) {
 		if k.table.HasPrimaryKey() {
 			if primaryKey, err = writer.GetEncoder(k.table.Primary).AppendUniqueKey(primaryKey[:0], row); !bytes.Equal(primaryKey, rowKey) {
@@ -152,7 +150,9 @@ func (k *indexChecker) digestRows() ([]entryDigest, error) {
 		for i, index := range k.table.Indexes {
 			if err == nil && index.IsStored() && expected[i].failure == nil {
 				err = writer.InsertIndexEntry(k.StatementContext, &expected[i], writer.GetEncoder(index), rowKey, row)
-				if failure, isSQLError := errors.AsType[*sqlstate.Error](err); isSQLError && slices.Contains(expressionErrorClasses, string(failure.Code[:2])) {
+				// A function that has written must fail the statement, because the checks of its writes may be incomplete.
+				if failure, isSQLError := errors.AsType[*sqlstate.Error](err); isSQLError && k.Txn.Savepoint() == start &&
+					slices.Contains(expressionErrorClasses, string(failure.Code[:2])) {
 					expected[i].failure, err = failure, nil
 				}
 			}

@@ -26,7 +26,9 @@ type IndexEncoder struct {
 	invertedColumns []inverted.Column
 	// rowKeyOffset is the length of the index ID in a row key.
 	rowKeyOffset int
-	values       []types.Datum // The key values of the last row passed to GetKeyValues.
+	// inputPositions are the columns that the entries depend on.
+	inputPositions []int
+	values         []types.Datum // The key values of the last row passed to GetKeyValues.
 }
 
 // keySource is a key column's expression or, if that is nil, its position in the row.
@@ -60,13 +62,20 @@ func NewIndexEncoder(definition *catalog.Table, index *catalog.Index, compile Co
 	return encoder, err
 }
 
+// IsIndexed returns false if a partial index omits row, and with an error.
+func (e *IndexEncoder) IsIndexed(row []types.Datum) (bool, error) {
+	if e.predicate == nil {
+		return true, nil
+	}
+	result, err := e.predicate(row)
+	return err == nil && result.GetBool(), err
+}
+
 // GetKeyValues returns the key values of row, which are valid until the encoder's next use, or false if a partial
 // index omits the row.
 func (e *IndexEncoder) GetKeyValues(row []types.Datum) (values []types.Datum, isIndexed bool, err error) {
-	if e.predicate != nil {
-		if result, err := e.predicate(row); err != nil || !result.GetBool() {
-			return nil, false, err
-		}
+	if isIndexed, err := e.IsIndexed(row); !isIndexed {
+		return nil, false, err
 	}
 	for i, source := range e.sources {
 		if source.expression == nil {
@@ -117,12 +126,26 @@ func (e *IndexEncoder) encodeEntryKey(key, rowKey []byte, row []types.Datum) ([]
 	return key, nil
 }
 
-// isUnaffected reports whether two rows certainly have equal key values, without evaluating an expression.
-func (e *IndexEncoder) isUnaffected(oldRow, newRow []types.Datum) bool {
-	for _, source := range e.sources {
-		if source.expression != nil || !types.AreIdentical(oldRow[source.position], newRow[source.position]) {
+// setInputPositions enables IsUnaffected. listInputPositions is that of WriterOptions.
+func (e *IndexEncoder) setInputPositions(listInputPositions func(text string) []int) {
+	for i, source := range e.sources {
+		if source.expression == nil {
+			e.inputPositions = append(e.inputPositions, source.position)
+		} else {
+			e.inputPositions = append(e.inputPositions, listInputPositions(e.Index.Keys[i].Expression)...)
+		}
+	}
+	if e.predicate != nil {
+		e.inputPositions = append(e.inputPositions, listInputPositions(e.Index.Predicate)...)
+	}
+}
+
+// IsUnaffected reports whether two rows certainly have equal key values, without evaluating an expression. e must belong to a Writer.
+func (e *IndexEncoder) IsUnaffected(oldRow, newRow []types.Datum) bool {
+	for _, position := range e.inputPositions {
+		if !types.AreIdentical(oldRow[position], newRow[position]) {
 			return false
 		}
 	}
-	return e.predicate == nil
+	return true
 }

@@ -17,6 +17,8 @@ type WriterOptions struct {
 	Reporter
 	// Compile is required if an index has an expression or a predicate.
 	Compile Compiler
+	// ListInputPositions, if set, returns the columns that such an expression reads. Otherwise it may read all.
+	ListInputPositions func(text string) []int
 	// IsBuildingIndexes reports a duplicate key as CREATE INDEX does, rather than as INSERT does.
 	IsBuildingIndexes bool
 }
@@ -43,6 +45,16 @@ func NewWriter(options WriterOptions) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
+	if options.ListInputPositions == nil {
+		options.ListInputPositions = func(string) []int {
+			positions := make([]int, len(definition.Columns))
+			for position := range positions {
+				positions[position] = position
+			}
+			return positions
+		}
+	}
+	primary.setInputPositions(options.ListInputPositions)
 	writer := &Writer{options: options, viewer: options.Viewer, primary: primary}
 	for _, index := range definition.Indexes {
 		if !index.IsStored() && !index.HasExpressions() {
@@ -52,6 +64,7 @@ func NewWriter(options WriterOptions) (*Writer, error) {
 		if err != nil {
 			return nil, err
 		}
+		encoder.setInputPositions(options.ListInputPositions)
 		if index.IsStored() {
 			writer.indexes = append(writer.indexes, encoder)
 		} else {
@@ -74,6 +87,11 @@ func (w *Writer) GetEncoder(index *catalog.Index) *IndexEncoder {
 		}
 	}
 	return w.primary
+}
+
+// ListEncoders returns the encoders of the secondary indexes that have entries or expressions.
+func (w *Writer) ListEncoders() []*IndexEncoder {
+	return slices.Concat(w.indexes, w.evaluatedIndexes)
 }
 
 // InsertRow writes a new row and returns its key, which is valid until the writer's next use. The transaction must
@@ -150,11 +168,16 @@ func (w *Writer) newDuplicateError(viewer Viewer, index *catalog.Index, values .
 // UpdateRow replaces oldRow, which the transaction has read at rowKey, and rewrites only the index entries that
 // change. It returns the row's new key, which is valid until the writer's next use.
 func (w *Writer) UpdateRow(ctx context.Context, txn kv.Writer, rowKey []byte, oldRow, newRow []types.Datum) (newRowKey []byte, err error) {
-	if err := w.EvaluateIndexExpressions(newRow); err != nil {
-		return nil, err
+	for _, encoder := range w.evaluatedIndexes {
+		if encoder.IsUnaffected(oldRow, newRow) {
+			continue
+		}
+		if _, _, err := encoder.GetKeyValues(newRow); err != nil {
+			return nil, err
+		}
 	}
 	newRowKey = rowKey
-	if !w.primary.isUnaffected(oldRow, newRow) {
+	if !w.primary.IsUnaffected(oldRow, newRow) {
 		if w.rowKey, err = w.primary.encodeEntryKey(w.rowKey, nil, newRow); err != nil {
 			return nil, err
 		}
@@ -168,7 +191,7 @@ func (w *Writer) UpdateRow(ctx context.Context, txn kv.Writer, rowKey []byte, ol
 		err = w.insertEntry(ctx, txn, w.primary, newRowKey, w.rowValue)
 	}
 	for _, encoder := range w.indexes {
-		if err == nil && (isMoved || !encoder.isUnaffected(oldRow, newRow)) {
+		if err == nil && (isMoved || !encoder.IsUnaffected(oldRow, newRow)) {
 			err = w.updateIndexEntry(ctx, txn, encoder, rowKey, newRowKey, oldRow, newRow)
 		}
 	}

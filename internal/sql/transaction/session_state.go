@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/ddl"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -42,6 +43,8 @@ type stateVersion struct {
 	excludesCatalogReaders bool
 	// definerOID is the argument of SwapDefiner.
 	definerOID catalog.OID
+	// restrictedMode is the argument of EnterRestrictedMode, or nil.
+	restrictedMode *exec.RestrictedMode
 }
 
 // appliedState is what the execution environment reflects.
@@ -95,10 +98,8 @@ func (s *SessionState) applyState() {
 	}
 	s.holdSchemas()
 	environment := s.environment
-	if values := s.current.settings; values != s.applied.state.settings {
-		environment.Location, environment.IntervalStyle = values.Location, values.IntervalStyle
-		environment.FloatDigitReduction = values.FloatDigitReduction
-		environment.SettingsVersion++
+	if s.current.settings != s.applied.state.settings {
+		s.applySettings()
 		s.applyLockTimeout()
 	}
 	switch edited := s.current.editedCatalog; {
@@ -120,6 +121,13 @@ func (s *SessionState) applyState() {
 	s.applied = appliedState{s.current, s.schema}
 }
 
+func (s *SessionState) applySettings() {
+	environment, values := s.environment, s.current.settings
+	environment.Location, environment.IntervalStyle = values.Location, values.IntervalStyle
+	environment.FloatDigitReduction = values.FloatDigitReduction
+	environment.SettingsVersion++
+}
+
 // applySearchPath replaces "$user" only if that schema exists, so that tenants normally have equal search paths.
 func (s *SessionState) applySearchPath() {
 	const userSchema = "$user"
@@ -131,7 +139,7 @@ func (s *SessionState) applySearchPath() {
 	} else if index >= 0 {
 		path = slices.Concat(path[:index], path[index+1:])
 	}
-	s.environment.SearchPath = catalog.SearchPath{Schemas: path, RoleOID: access.RoleOID}
+	s.environment.SearchPath = catalog.SearchPath{Schemas: path, RoleOID: access.RoleOID, TrustedOwnerOIDs: s.getTrustedOwnerOIDs()}
 	if access.RoleOID == catalog.RevokedRoleOID {
 		s.environment.SearchPath.RoleOID = 0 // So that its statements fail for lack of a privilege, and not of a name.
 	}
