@@ -47,7 +47,7 @@ test-bugs: build build-releases
 	test/bugs/run.py $(ARGS)
 
 # The upgrade cases are skipped in a checkout without the commits of RELEASES.
-RELEASES = 540daa6 b8828e1 808e25a9
+RELEASES = 540daa6 b8828e1 808e25a9 063643c6
 build-releases:
 	for release in $(RELEASES); do if git cat-file -e $$release; then $(MAKE) bin/baltradb-$$release || exit; fi; done
 

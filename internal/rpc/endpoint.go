@@ -58,6 +58,8 @@ type Endpoint struct {
 	endSupport     context.CancelCauseFunc
 	windowTimer    windowTimer
 	cork           cork
+	// oldBinaryLog keeps the repeated attempts of an old binary from filling the log.
+	oldBinaryLog   sync.Once
 	identity       atomic.Pointer[identity]
 	exitHandler    atomic.Pointer[func(kv.NodeID)]
 	handlers       [256]atomic.Pointer[Handler]

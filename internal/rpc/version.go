@@ -27,8 +27,10 @@ func (e *Endpoint) GetMaxVersion() clusterconfig.Version { return e.config.MaxVe
 // checkVersionRange tests MinPeerVersion apart from the local range, because a node exits if its peer's Min is above its Max.
 func (e *Endpoint) checkVersionRange(remote versionRange) error {
 	if remoteMax := max(remote.Min, remote.Max); remoteMax < clusterconfig.MinPeerVersion {
-		return fmt.Errorf("the nodes share no cluster version: a binary of version %d cannot run beside one of version %d; stop all nodes to upgrade them",
+		err := fmt.Errorf("the nodes share no cluster version: a binary of version %d cannot run beside one of version %d; stop all nodes to upgrade them",
 			remoteMax, e.config.MaxVersion)
+		e.oldBinaryLog.Do(func() { e.config.Logger.Error("refusing the connections of another node", "error", err) })
+		return err
 	}
 	if local := e.getVersionRange(); max(local.Min, remote.Min) > min(local.Max, remote.Max) {
 		return fmt.Errorf("the nodes share no cluster version: one runs at %d to %d, and the other at %d to %d",
