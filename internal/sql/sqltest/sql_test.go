@@ -2,6 +2,7 @@ package sqltest
 
 import (
 	"flag"
+	"runtime/debug"
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
@@ -17,6 +18,10 @@ import (
 var postgresURL = flag.String("postgres", "", "run against the PostgreSQL 17 server with this superuser URL")
 
 func TestSQL(t *testing.T) {
+	// Timers keep the stopped nodes of earlier files in the heap. The watchdog would blame a statement for all that have started
+	// between two collections, which at the default percentage exceed a tenant's memory limit.
+	previousPercent := debug.SetGCPercent(10)
+	t.Cleanup(func() { debug.SetGCPercent(previousPercent) })
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		t.Parallel()
 		if *postgresURL != "" {
