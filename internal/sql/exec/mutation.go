@@ -31,10 +31,12 @@ func (e *execution) buildMutation(node plan.Node) operator {
 
 func (e *execution) initializeMutation(o *mutationOperator, base *plan.MutationBase) {
 	if e.mutations == nil {
-		e.mutations = new(mutationQueue)
+		e.mutations = &mutationQueue{changedRows: &changedRows{memory: memoryCharge{execution: e}}}
+		e.addCloser(e.mutations.changedRows.reset)
 		e.addFinisher(e.mutations.finish)
 		e.addCloser(e.mutations.reset)
 	}
+	e.mutations.changedRows.addMutation(base.Target)
 	e.writtenTableOIDs = append(e.writtenTableOIDs, base.Target.Table.OID)
 	width := len(base.Outputs)
 	*o = mutationOperator{execution: e, base: base, input: e.build(base.Input), oldRow: e.newScratch(width), newRow: e.newScratch(width)}
@@ -139,10 +141,20 @@ func (o *mutationOperator) updateStoredRow(old storedRow, changes *assignments) 
 		return false, err
 	}
 	// A subquery of the assignments may have run a common table that changed the row first.
-	if e := o.execution; len(e.statement.Writers) > 0 && old.key != nil && e.environment.Txn.IsWrittenSince(old.key, old.readAt) {
+	if e := o.execution; len(e.statement.Writers) > 0 && old.key != nil && e.environment.Txn.IsWrittenSince(old.key, old.readAt) &&
+		e.mutations.changedRows.containsKey(old.key) {
 		return false, nil
 	}
-	return o.writer.updateRow(old, o.newRow, changes.positions, changes.convertedPositions)
+	isUpdated, err := o.writer.updateRow(old, o.newRow, changes.positions, changes.convertedPositions)
+	return o.recordChange(old, isUpdated, err)
+}
+
+// recordChange takes the results of updateRow or deleteRow, and returns them.
+func (o *mutationOperator) recordChange(old storedRow, isChanged bool, err error) (bool, error) {
+	if isChanged && err == nil && old.key != nil {
+		err = o.execution.mutations.changedRows.addKey(old.key)
+	}
+	return isChanged && err == nil, err
 }
 
 // modifyOperator executes UPDATE, DELETE and MERGE.
@@ -161,6 +173,7 @@ type compiledAction struct {
 func (e *execution) buildModify(node *plan.Modify) operator {
 	o := &modifyOperator{node: node}
 	e.initializeMutation(&o.mutationOperator, &node.MutationBase)
+	e.mutations.changedRows.canRepeat = e.mutations.changedRows.canRepeat || node.IsJoined
 	for i := range node.Actions {
 		action := &node.Actions[i]
 		o.actions = append(o.actions, compiledAction{action, e.compile(action.Condition), e.compileAssignments(&action.Assignments, node.Target.Table)})
@@ -250,8 +263,13 @@ func (o *modifyOperator) changeStoredRow(action *compiledAction) (bool, error) {
 	}
 	old := storedRow{key: e.registers[o.node.KeyColumn].GetBytes(), values: o.oldRow, readAt: e.savepoint}
 	// As in PostgreSQL, only the first change of a row in one statement takes effect.
-	if canRepeat := o.node.IsJoined || len(e.statement.Writers) > 0; canRepeat && e.environment.Txn.IsWrittenSince(old.key, e.savepoint) {
-		if o.node.IsMerge() {
+	if changed := e.mutations.changedRows; (changed.canRepeat || changed.runsUserCode) && e.environment.Txn.IsWrittenSince(old.key, e.savepoint) {
+		switch {
+		case !changed.containsKey(old.key) && action.Event == catalog.TriggerOnDelete:
+			return false, o.writer.checkUnmodified(old, "deleted")
+		case !changed.containsKey(old.key):
+			return false, o.writer.checkUnmodified(old, "updated")
+		case o.node.IsMerge():
 			return false, sqlstate.Errorf(sqlstate.CardinalityViolation, "MERGE command cannot affect row a second time").
 				WithHint("Ensure that not more than one source row matches any one target row.")
 		}
@@ -268,7 +286,8 @@ func (o *modifyOperator) changeRow(action *compiledAction, old storedRow) (bool,
 		if err := o.checkPolicies(plan.CheckMergeDelete, old.values); err != nil {
 			return false, err
 		}
-		return o.writer.deleteRow(old)
+		isDeleted, err := o.writer.deleteRow(old)
+		return o.recordChange(old, isDeleted, err)
 	}
 	if err := o.checkPolicies(plan.CheckMergeUpdate, old.values); err != nil {
 		return false, err

@@ -232,11 +232,12 @@ func (q *mutationQueue) updateChild(writer *tableWriter, search *childSearch, ke
 			return err
 		}
 	}
-	if _, err := writer.updateRow(old, row, positions, nil); err != nil {
+	isUpdated, err := writer.updateRow(old, row, positions, nil)
+	if err != nil {
 		return err
 	}
-	// The default may be the removed key itself.
-	if hasIdenticalValues(old.values, row, positions) {
+	// The default may be the removed key itself, and a trigger can keep that key or skip the row.
+	if !isUpdated && search.action == catalog.ActionSetDefault || hasIdenticalValues(old.values, row, positions) {
 		return q.addRemovedKey(reference, catalog.ActionNoAction, key)
 	}
 	return nil

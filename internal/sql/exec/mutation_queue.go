@@ -31,7 +31,9 @@ type mutationQueue struct {
 	environment *Environment
 	// writers outlive an execution, so that a pooled one allocates nothing.
 	writers []*tableWriter
-	calls   []queuedCall
+	// changedRows is nil for COPY, and has a closer of its own.
+	changedRows *changedRows
+	calls       []queuedCall
 	// constraintWork follows the last of calls.
 	constraintWork
 	chargedSize, removedKeyCount int
@@ -187,5 +189,5 @@ func (q *mutationQueue) reset() {
 	for _, writer := range q.writers {
 		writer.detach()
 	}
-	*q = mutationQueue{writers: q.writers}
+	*q = mutationQueue{writers: q.writers, changedRows: q.changedRows}
 }
