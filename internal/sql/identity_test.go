@@ -42,7 +42,7 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 		{"DECLARE listed CURSOR WITH HOLD FOR SELECT record_read(id) FROM note; FETCH ALL listed; SET app.audit = 'on'", "COMMIT", "0A000"},
 		{"DECLARE listed NO SCROLL CURSOR WITH HOLD FOR SELECT record_read(id) FROM note; FETCH ALL listed; SET app.audit = 'on'", "COMMIT", ""},
 		{"DECLARE listed CURSOR WITH HOLD FOR SELECT count_notes(); FETCH ALL listed; SET ROLE member; COMMIT", "FETCH FIRST listed", "0A000"},
-		{"SET ROLE member; SELECT open_query('SELECT count_notes()', true)", "FETCH FIRST listed", "0A000"},
+		{"SET ROLE member; SELECT open_query('SELECT count_notes()', true)", "FETCH RELATIVE 0 listed", "0A000"},
 		{"SET ROLE member; SELECT open_query('SELECT count_notes() FROM pg_class', false)", "FETCH listed", "0A000"},
 		{"SET ROLE member; SELECT open_query('INSERT INTO audit VALUES (1) RETURNING count_notes()', false)", "FETCH listed", "0A000"},
 		{"SET ROLE member; SELECT open_query('SELECT relname FROM pg_class', false)", "FETCH listed", ""},

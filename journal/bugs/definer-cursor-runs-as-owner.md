@@ -10,6 +10,7 @@ PostgreSQL computes rows at `FETCH`. An execution also cached `current_user` unt
 
 **Fix.** A PL/pgSQL cursor with a stable or user-defined call computes each row at its first `FETCH`, and buffers it. `EXECUTE` is checked for the role that has started the query, as in PostgreSQL.
 A cursor whose rows are computed in advance gives `0A000` after a change of the role, or of the path, on which they can depend. So does a second fetch of a buffered row.
+A function with its own role or path may count the rows and return the rewound cursor, so its cursor keeps a second execution, which computes them again from the start.
 
 **Failed attempt.** With only the first change, a cursor whose query calls a private function gave `42501` to the fetching role.
 

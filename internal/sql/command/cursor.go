@@ -258,13 +258,25 @@ func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addR
 	})
 }
 
-func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool) (string, error) {
+func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool,
+	startAgain func() (*exec.Cursor, error)) (string, error) {
 	return h.addRoutineCursor(name, statement.Columns, portal.Execution{Compiled: statement, Cursor: rows}, func(cursor *portal.Portal) error {
-		if isBuffered {
-			// With a constant effect count, a repeated fetch returns the buffered row.
-			cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 }, h.environment.GetComparableIdentity)
+		if !isBuffered {
+			return nil
 		}
-		return nil
+		// With a constant effect count, a repeated fetch returns the buffered row.
+		cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 }, h.environment.GetComparableIdentity)
+		// A function can count the rows under its own role or search_path, and return the rewound cursor.
+		session := &h.Runner.Session
+		isIdentityLocal := session.HasDefiner() || session.GetSettings().SearchPathText != session.GetSessionSettings().SearchPathText
+		if !isIdentityLocal || statement.Volatility == builtins.Volatile {
+			return nil
+		}
+		second, err := startAgain()
+		if err == nil {
+			cursor.KeepSpareSource(second)
+		}
+		return err
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -136,7 +137,10 @@ func (f *frame) createCursor(name string, planned *query, parameters []types.Dat
 		if err != nil {
 			return "", err
 		}
-		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, !planned.LocksRows && (readsSession || f.canEndTransaction()))
+		isBuffered := !planned.LocksRows && (readsSession || f.canEndTransaction())
+		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, isBuffered, func() (*exec.Cursor, error) {
+			return f.startQuery(planned, parameters)
+		})
 	}
 	return f.runtime.host.OpenCursor(name, planned.Statement, func(addRow func([]types.Datum) error) error {
 		_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })

@@ -46,7 +46,8 @@ type Host interface {
 	// if name is empty.
 	OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error)
 	// OpenStreamingCursor is OpenCursor for a cursor that takes over rows. It moves only forward unless isBuffered is set.
-	OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool) (string, error)
+	// It may call startAgain for a second execution of statement.
+	OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool, startAgain func() (*exec.Cursor, error)) (string, error)
 	MoveCursor(request *pg.FetchStmt) (CursorPosition, error)
 	CloseCursor(name string) error
 	// GetSessionSetting returns a run-time parameter without the effects of SET LOCAL.

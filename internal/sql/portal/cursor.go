@@ -25,6 +25,8 @@ type scrollState struct {
 	// getIdentity is set from MaterializeLazily until Persist. It returned rowIdentity for the rows after outdatedRowCount.
 	getIdentity func() any
 	rowIdentity any
+	// spareSource is nil, or set from KeepSpareSource until it becomes source or the transaction ends.
+	spareSource *Execution
 	// hasEffects is set once the computation of a row has had one.
 	hasEffects bool
 	// outdatedRowCount is the number of first rows that PostgreSQL may compute again, with another result.
@@ -161,7 +163,12 @@ func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 	return p.scroll.seek(position), nil
 }
 
-func (p *Portal) seekNextRow() ([]types.Datum, error) { return p.seekRow(p.scroll.position + 1) }
+func (p *Portal) seekNextRow() ([]types.Datum, error) {
+	if p.scroll.position == 0 {
+		p.scroll.restartUnderNewIdentity()
+	}
+	return p.seekRow(p.scroll.position + 1)
+}
 
 // MaterializeLazily makes the started query of p a cursor that can move in both directions. It computes each row when
 // the cursor first reaches it, or in Persist. The result of getEffectCount changes with each side effect of the session,
@@ -212,6 +219,7 @@ func (p *Portal) Persist() (err error) {
 		}
 	}
 	scroll.getEffectCount, scroll.getIdentity = nil, nil
+	scroll.discardSpareSource()
 	return err
 }
 
@@ -282,6 +290,9 @@ func planFetch(scroll *scrollState, node *pg.FetchStmt) (first, stride, count in
 
 // StartMotion returns the function that yields the rows which node passes.
 func (p *Portal) StartMotion(node *pg.FetchStmt) func() ([]types.Datum, error) {
+	if node.Direction == pg.FetchDirection_FETCH_ABSOLUTE || p.scroll.position == 0 {
+		p.scroll.restartUnderNewIdentity()
+	}
 	var startErr error
 	if node.Direction == pg.FetchDirection_FETCH_ABSOLUTE && node.HowMany < 0 {
 		if startErr = p.prepareMove(math.MaxInt64); startErr == nil {
