@@ -95,3 +95,7 @@ In a profile, the rest is the new session (18 µs, and the page faults of its me
 
 An independent tester (a model) found two regressions. An empty line after a body gave status 400, because `net/http` skips one only after a POST that it has served itself; the connection now skips it.
 After a change of the read-only password, each read of the owner needed a second round trip, because its record kept the old digest; such a record is now replaced.
+
+## Nothing runs before the password is checked
+
+The time of a query on a remembered login [disclosed rows to a replaced password](bugs/replaced-password-runs-http-queries.md). The overlap and the digest are removed, so every request reads the header first, as in the column "Header first".

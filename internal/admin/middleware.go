@@ -7,10 +7,12 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/ingress"
 )
 
 func writeProblem(writer http.ResponseWriter, status int, detail string) {
@@ -20,7 +22,7 @@ func writeProblem(writer http.ResponseWriter, status int, detail string) {
 	_ = json.NewEncoder(writer).Encode(huma.NewError(status, detail))
 }
 
-// requireToken passes on the requests that carry one of the admin tokens.
+// requireToken passes on the requests that carry one of the admin tokens, without the limits of an unauthenticated connection.
 func requireToken(listTokens func() []string, next http.Handler) http.Handler {
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		scheme, token, _ := strings.Cut(request.Header.Get("Authorization"), " ")
@@ -32,6 +34,9 @@ func requireToken(listTokens func() []string, next http.Handler) http.Handler {
 			writeProblem(writer, http.StatusUnauthorized, "the Authorization header does not hold the admin token as a bearer token")
 			return
 		}
+		ingress.GetTicket(request.Context()).Release()
+		controller := http.NewResponseController(writer)
+		_, _ = controller.SetReadDeadline(time.Time{}), controller.SetWriteDeadline(time.Time{})
 		next.ServeHTTP(writer, request)
 	})
 }

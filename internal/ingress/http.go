@@ -5,8 +5,6 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
-	"slices"
-	"strings"
 	"sync"
 
 	"github.com/baltra/baltradb/internal/rawio"
@@ -53,15 +51,4 @@ func (t *Ticket) GetSocket() net.Conn {
 		return nil
 	}
 	return t.socket
-}
-
-// ExemptRoutes keeps a connection open while handler serves a path with one of pathPrefixes. Those routes must answer an
-// unauthenticated request at once.
-func ExemptRoutes(handler http.Handler, pathPrefixes ...string) http.Handler {
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		if slices.ContainsFunc(pathPrefixes, func(prefix string) bool { return strings.HasPrefix(request.URL.Path, prefix) }) {
-			GetTicket(request.Context()).Release()
-		}
-		handler.ServeHTTP(writer, request)
-	})
 }

@@ -43,8 +43,6 @@ type TxnOptions struct {
 	DeferredUpload *PendingUpload
 	// Recycled, if set, is a result of Begin that has been rolled back and is no longer used. Begin may reuse its memory.
 	Recycled Txn
-	// LoginDigest, if set, receives that of the header from each reply for which home has confirmed its leadership.
-	LoginDigest *LoginDigest
 }
 
 // SchemaPolicy is the caller's knowledge of what its statements have used.

@@ -14,7 +14,7 @@ type DatabaseCache interface {
 	Covers(target CacheTarget) bool
 	// CheckFreshness returns a version at or above every commit that was acknowledged before the call. It returns zero unless the
 	// cache has that version, and home would admit a plain read at once.
-	CheckFreshness(ctx context.Context, isUrgent bool) (kv.Version, kv.LoginDigest)
+	CheckFreshness(ctx context.Context, isUrgent bool) kv.Version
 	// Read answers plain reads as home does, but its Cost lacks that of the request. It returns false if the cache lacks target.
 	Read(target CacheTarget, body *message.Read) (_ message.Response, isAnswered bool)
 }
@@ -54,13 +54,12 @@ func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *m
 	if cache == nil || t.lease != nil || t.dependency != 0 || t.schemaVersion == 0 || body.SeenAt != 0 || !cache.Covers(target) {
 		return false, nil
 	}
-	var digest kv.LoginDigest
 	// Other requests than a freshness check can confirm a query without testing the table locks.
 	needsCheck := t.homeContact != contactInStatement || !t.hasConfirmedSnapshot() || body.WaitsForAccess
 	if needsCheck {
 		t.meter.PauseForNetwork()
 		t.database.budget.unreportedCost.Add(int64(t.meter.TakeUnreportedCost()))
-		target.MinVersion, digest = cache.CheckFreshness(ctx, t.locks.options.IsUrgent)
+		target.MinVersion = cache.CheckFreshness(ctx, t.locks.options.IsUrgent)
 		t.meter.Resume()
 		t.costs.roundTripCount++
 		if target.MinVersion == 0 {
@@ -71,7 +70,7 @@ func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *m
 		return false, nil
 	}
 	if needsCheck {
-		t.recordConfirmation(digest)
+		t.recordConfirmation()
 		t.costs.markAdmitted()
 	}
 	return true, t.costs.chargeCachedRead(response.Cost, needsCheck, t.scans.isLongScan(body))

@@ -83,12 +83,7 @@ func (t *txn) ExpireConfirmation(scope kv.ConfirmationScope) {
 	}
 }
 
-func (t *txn) recordConfirmation(digest kv.LoginDigest) {
-	t.homeContact = contactInStatement
-	if t.locks.options.LoginDigest != nil {
-		*t.locks.options.LoginDigest = digest
-	}
-}
+func (t *txn) recordConfirmation() { t.homeContact = contactInStatement }
 
 type droppedSpan struct {
 	span     keys.Span
@@ -171,7 +166,7 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 		t.costs.markAdmitted()
 	}
 	if isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0 {
-		t.recordConfirmation(response.LoginDigest)
+		t.recordConfirmation()
 	}
 	if response.NeedsUpload {
 		t.uploadVersion = max(t.uploadVersion, response.Version)

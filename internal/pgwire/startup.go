@@ -254,6 +254,9 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 	c.ticket.Release()
 	c.session, c.input.account = session, session.GetMemoryAccount()
 	c.input.paceInput = session.PaceInput
+	if tunnel, isTunnel := c.socket.(Tunnel); isTunnel {
+		tunnel.SetInputPacer(session.PaceInput)
+	}
 	c.publishedSession.Store(session)
 	session.Resume()
 	output, start := beginMessage(append(session.Output, output...), 'K')

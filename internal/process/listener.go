@@ -16,6 +16,9 @@ import (
 // ShutdownTimeout is how long a node waits for running requests when it stops.
 const ShutdownTimeout = 10 * time.Second
 
+// unauthenticatedTimeout bounds the transfer of a request and of its response, unless a handler that has authenticated it sets other deadlines.
+const unauthenticatedTimeout = 30 * time.Second
+
 // CheckAddress fails if address, the value of the named flag, is invalid or needs a certificate that s lacks.
 func (s Security) CheckAddress(flag, address string) error {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
@@ -40,6 +43,8 @@ func (s Security) NewHTTPServer(handler http.Handler, logger *slog.Logger) *http
 		Handler:           handler,
 		TLSConfig:         s.TLSConfig,
 		ReadHeaderTimeout: 10 * time.Second,
+		ReadTimeout:       unauthenticatedTimeout,
+		WriteTimeout:      unauthenticatedTimeout,
 		IdleTimeout:       2 * time.Minute,
 		MaxHeaderBytes:    64 << 10,
 		ErrorLog:          slog.NewLogLogger(logger.Handler(), slog.LevelDebug),

@@ -20,7 +20,6 @@ import (
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/eventloop"
-	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/network"
@@ -235,7 +234,7 @@ func (n *node) serve(ctx context.Context) error {
 			return err
 		}
 		defer httpListener.Close()
-		server := config.Security.NewHTTPServer(ingress.ExemptRoutes(admin.ReportUnknownRoutes(mux), "/v1/", "/debug/"), config.Logger)
+		server := config.Security.NewHTTPServer(admin.ReportUnknownRoutes(mux), config.Logger)
 		if address == config.HTTPAddress {
 			n.engine.GetIngress().ConfigureHTTPServer(server)
 			httpListener = n.engine.GetIngress().PaceListener(httpListener)

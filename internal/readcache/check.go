@@ -57,18 +57,17 @@ type round struct {
 type waiter struct {
 	event     eventloop.Event
 	copyIndex int
-	// These are the results of CheckFreshness.
-	version     kv.Version
-	loginDigest kv.LoginDigest
+	// version is the result of CheckFreshness.
+	version kv.Version
 }
 
 var roundPool = sync.Pool{New: func() any { return new(round) }}
 
 // CheckFreshness implements kvclient.DatabaseCache.
-func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) (kv.Version, kv.LoginDigest) {
+func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) kv.Version {
 	checked := d.current.Load()
 	if checked == nil || checked.getPosition().StreamID == 0 {
-		return 0, 0
+		return 0
 	}
 	own, quorum := d.cache.waiterPool.Get().(*waiter), d.cache.config.Router.FindQuorum(d.source.GetPrefix(), isUrgent)
 	owned, isPaced := d.cache.joinRound(own, checked, quorum, isUrgent)
@@ -78,10 +77,10 @@ func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) (kv.Versio
 		d.cache.runRound(ctx, owned, quorum)
 	}
 	if isCanceled {
-		return 0, 0
+		return 0
 	}
 	defer d.cache.waiterPool.Put(own)
-	return own.version, own.loginDigest
+	return own.version
 }
 
 // joinRound returns the round if the caller has become its owner.
@@ -159,7 +158,7 @@ func (r *round) finish(updates []message.StreamUpdate) {
 	for index, woken := range r.waiters {
 		woken.version = 0
 		if updates != nil {
-			woken.version, woken.loginDigest = updates[woken.copyIndex].Version, updates[woken.copyIndex].LoginDigest
+			woken.version = updates[woken.copyIndex].Version
 		}
 		if index > 0 {
 			woken.event.Set()

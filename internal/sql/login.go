@@ -70,35 +70,6 @@ func (e *Engine) StartLogin(ctx context.Context, userName, databaseName string) 
 	return login, err
 }
 
-// LoginRecord is a successful login without its catalog.
-type LoginRecord struct{ login Login }
-
-// MakeRecord returns the record of a login whose password was correct.
-func (l *Login) MakeRecord() *LoginRecord {
-	record := &LoginRecord{login: *l}
-	record.login.stored.Pairs, record.login.cached = nil, nil
-	return record
-}
-
-// Reuse returns the recorded login, or nil if the node no longer has its catalog. It may be outdated; see
-// SessionOptions.AwaitLogin.
-func (r *LoginRecord) Reuse() *Login {
-	login := r.login
-	if state := login.engine.tenants.find(login.name); state != nil {
-		if login.cached = state.Schemas.GetLatest(); login.cached != nil && login.cached.Version == login.stored.Version {
-			return &login
-		}
-	}
-	return nil
-}
-
-// IsEquivalent reports whether both logins open the same session: same incarnation, schema, defaults and access.
-// It also compares their digests, because a record with an outdated one would fail IsConfirmedBy for every later request.
-func (l *Login) IsEquivalent(other *Login) bool {
-	return l.header.Incarnation == other.header.Incarnation && l.stored.Version == other.stored.Version &&
-		l.isReadOnly == other.isReadOnly && l.header.ComputeLoginDigest() == other.header.ComputeLoginDigest()
-}
-
 func (l *Login) getVerifiers() tenant.Verifiers {
 	if l.roleName != "" {
 		return tenant.Verifiers{ReadWrite: l.header.Verifier, DatabaseName: l.databaseName}

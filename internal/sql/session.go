@@ -58,9 +58,6 @@ type SessionOptions struct {
 	// IsSingleRequest is set for a session that serves one HTTP request. Its output is sent only by Flush, and it is
 	// not charged for a handshake.
 	IsSingleRequest bool
-	// AwaitLogin is required with LoginRecord.Reuse, and fails unless the reused login is still valid. The session calls
-	// it before any effect; the caller does so before it sends any output or error.
-	AwaitLogin func() error
 	// Abort, if set, is called from any goroutine after an Interrupt that is FATAL. It ends a wait for the client.
 	Abort func()
 	// Coroutine is set if the session may share its thread with others.
@@ -79,7 +76,6 @@ func newSession(engine *Engine, state *tenantState, options SessionOptions) *Ses
 	s.meter.SetWatchdog(engine.watchdog, (*meterOwner)(s))
 	s.meter.SetClassifier(state.Storage.GetClassifier())
 	s.meter.SetCoroutine(options.Coroutine)
-	s.environment.AwaitLogin = options.AwaitLogin
 	s.environment.Meter, s.buffer = s.meter, output.MakeBuffer(options.Client, &s.Output, memory, s.meter)
 	return s
 }
@@ -175,9 +171,6 @@ func (s *Session) Fail(err error) error {
 	}
 	return converted
 }
-
-// RequireLogin returns the result of SessionOptions.AwaitLogin, if that is set.
-func (s *Session) RequireLogin() error { return s.environment.RequireLogin() }
 
 // Flush sends the output. The statements that produced it can no longer be retried.
 func (s *Session) Flush() error { return s.runner.Flush() }

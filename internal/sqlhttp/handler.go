@@ -9,11 +9,11 @@ import (
 	"net/http"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/maypok86/otter/v2"
 
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
@@ -37,7 +37,8 @@ type Handler struct {
 	engine       *sql.Engine
 	wire         *pgwire.Server
 	refusalPacer *tenant.RefusalPacer
-	logins       *otter.Cache[loginKey, *sql.LoginRecord]
+	// knownLogins has the connection strings whose last login has succeeded. It only exempts a request from the queue of logins.
+	knownLogins *otter.Cache[loginKey, struct{}]
 	// connections counts those that have left net/http.
 	connections        sync.WaitGroup
 	drainContext       context.Context
@@ -47,7 +48,8 @@ type Handler struct {
 // NewHandler returns a Handler. It takes over keep-alive connections only from a server with ingress.Controller.ConfigureHTTPServer,
 // which must have an IdleTimeout and an ErrorLog.
 func NewHandler(engine *sql.Engine, wire *pgwire.Server) *Handler {
-	h := &Handler{engine: engine, wire: wire, refusalPacer: tenant.NewRefusalPacer(refusalRatePerSecond), logins: newLoginCache()}
+	h := &Handler{engine: engine, wire: wire, refusalPacer: tenant.NewRefusalPacer(refusalRatePerSecond)}
+	h.knownLogins = otter.Must(&otter.Options[loginKey, struct{}]{MaximumSize: maxKnownLoginCount})
 	h.drainContext, h.cancelDrainContext = context.WithCancel(context.Background())
 	h.HandleFunc("POST /sql", h.serveQuery)
 	h.HandleFunc("OPTIONS /sql", servePreflight)
@@ -92,8 +94,12 @@ func (h *Handler) serveQuery(writer http.ResponseWriter, request *http.Request) 
 // answerQuery answers every failure with status 400, the only one for which the driver keeps the SQLSTATE.
 func (h *Handler) answerQuery(x *exchange) (hasSucceeded bool) {
 	client, err := x.getCredentials()
+	var login *sql.Login
 	if err == nil {
-		err = h.runWithLogin(x, client)
+		login, err = h.logIn(x, client)
+	}
+	if err == nil {
+		err = x.runSession(login, client.parameters)
 	}
 	if err == nil {
 		return true
@@ -107,53 +113,34 @@ func (h *Handler) answerQuery(x *exchange) (hasSucceeded bool) {
 	return false
 }
 
-// runSession sends nothing if it fails. awaitLogin is sql.SessionOptions.AwaitLogin.
-func (x *exchange) runSession(login *sql.Login, parameters [][2]string, awaitLogin func() error) (err error) {
+// runSession sends nothing if it fails.
+func (x *exchange) runSession(login *sql.Login, parameters [][2]string) error {
 	options := sql.SessionOptions{
-		Parameters: parameters, IsSingleRequest: true, ClientAddress: x.clientAddress, AwaitLogin: awaitLogin,
+		Parameters: parameters, IsSingleRequest: true, ClientAddress: x.clientAddress,
 		Client: &encoder{responder: x.responder, isRawText: x.header.rawTextOutput == "true", isArrayMode: x.header.arrayMode == "true"},
 	}
-	var session *sql.Session
-	var isLoginWatched atomic.Bool
-	watchLogin := func() {
-		if awaitLogin != nil && !isLoginWatched.Swap(true) {
-			go func() {
-				if awaitLogin() != nil {
-					session.Interrupt(errLoginOutdated)
-				}
-			}()
-		}
-	}
-	isLoginWatched.Store(true) // Until the session exists.
 	if c := x.connection; c != nil {
-		// A short query's own reply from storage confirms its login, so only a long one needs a concurrent check.
-		options.Coroutine, options.IsDisconnected = c.task, func() bool {
-			watchLogin()
-			return rawio.IsClosedByPeer(c.socket)
-		}
+		options.Coroutine, options.IsDisconnected = c.task, func() bool { return rawio.IsClosedByPeer(c.socket) }
 	}
-	if session, err = login.OpenSession(options); err != nil {
+	session, err := login.OpenSession(options)
+	if err != nil {
 		return err
 	}
 	defer session.Close()
-	isLoginWatched.Store(false)
+	ticket := ingress.GetTicket(x.ctx)
+	ticket.Release()
 	if x.connection == nil {
-		watchLogin()
 		defer context.AfterFunc(x.ctx, func() { session.Interrupt(sql.ErrDisconnected) })()
 	}
 	text, err := x.readText(session)
 	if err != nil {
+		ticket.MarkIdle() // No session counts the connection while net/http waits for the rest of the body.
 		return err
 	}
 	session.Resume()
 	defer session.Suspend()
 	if err := executeRequest(session, text, x.header.batchReadOnly == "true"); err != nil {
 		return err
-	}
-	if !login.IsConfirmedBy(session) {
-		if err := session.RequireLogin(); err != nil {
-			return err
-		}
 	}
 	// The status has been sent, so a failure cannot be reported.
 	_ = session.FlushLast()

@@ -2,24 +2,17 @@ package sqlhttp
 
 import (
 	"cmp"
-	"context"
 	"crypto/sha256"
 	"net/url"
 	"strings"
 
-	"github.com/maypok86/otter/v2"
-
-	"github.com/baltra/baltradb/internal/idlesync"
 	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// maxLoginRecordCount bounds the remembered logins, at about 1 kB each.
-const maxLoginRecordCount = 20_000
-
-// errLoginOutdated ends a session that has had no effect. No client sees it.
-var errLoginOutdated = &sqlstate.Error{Severity: sql.SeverityFatal, Code: sqlstate.QueryCanceled, Message: "the reused login is outdated"}
+// maxKnownLoginCount bounds Handler.knownLogins, at about 100 bytes each.
+const maxKnownLoginCount = 20_000
 
 // credentials is the content of a connection string.
 type credentials struct {
@@ -55,65 +48,25 @@ func parseCredentials(connectionString string) (credentials, error) {
 // loginKey is the digest of a connection string.
 type loginKey = [sha256.Size]byte
 
-func newLoginCache() *otter.Cache[loginKey, *sql.LoginRecord] {
-	return otter.Must(&otter.Options[loginKey, *sql.LoginRecord]{MaximumSize: maxLoginRecordCount})
-}
-
 // logIn checks the password against a header that was read after the request arrived.
-func (h *Handler) logIn(ctx context.Context, client credentials) (*sql.Login, error) {
+func (h *Handler) logIn(x *exchange, client credentials) (*sql.Login, error) {
+	ctx, ticket := x.ctx, ingress.GetTicket(x.ctx)
+	x.detachTask()
+	// Known credentials on a reused connection are a statement, which the overload gate schedules.
+	_, isKnown := h.knownLogins.GetIfPresent(client.key)
+	if !isKnown || !ticket.HasLogin() {
+		if err := ticket.WaitForLogin(ctx, client.databaseName); err != nil {
+			return nil, err
+		}
+	}
 	login, err := h.engine.StartLogin(ctx, client.userName, client.databaseName)
 	if err == nil {
 		err = login.CheckPassword(ctx, client.password)
 	}
 	if err != nil {
-		h.logins.Invalidate(client.key)
+		h.knownLogins.Invalidate(client.key)
+	} else if !isKnown {
+		h.knownLogins.Set(client.key, struct{}{})
 	}
 	return login, err
-}
-
-// runWithLogin runs a session with a valid login. If the same credentials were valid before, it first tries the earlier login
-// while it checks the current one, which saves a query without effects one round trip to storage.
-func (h *Handler) runWithLogin(x *exchange, client credentials) error {
-	ctx := x.ctx
-	getCurrent := idlesync.OnceValues(func() (*sql.Login, error) { return h.logIn(ctx, client) })
-	earlier, ticket := h.findEarlierLogin(client), ingress.GetTicket(ctx)
-	// Known credentials on a reused connection are a statement, which the overload gate schedules.
-	if earlier == nil || !ticket.HasLogin() {
-		x.detachTask()
-		if err := ticket.WaitForLogin(ctx, client.databaseName); err != nil {
-			return err
-		}
-	}
-	if earlier != nil {
-		ticket.Release()
-		awaitLogin := func() error {
-			if current, err := getCurrent(); err != nil || !current.IsEquivalent(earlier) {
-				return errLoginOutdated
-			}
-			return nil
-		}
-		// A session succeeds only with a valid login.
-		err := x.runSession(earlier, client.parameters, awaitLogin)
-		if err == nil {
-			return nil
-		}
-		x.detachTask()
-		if awaitLogin() == nil {
-			return err
-		}
-	}
-	current, err := getCurrent()
-	if err != nil {
-		return err
-	}
-	ticket.Release()
-	h.logins.Set(client.key, current.MakeRecord())
-	return x.runSession(current, client.parameters, nil)
-}
-
-func (h *Handler) findEarlierLogin(client credentials) *sql.Login {
-	if record, isPresent := h.logins.GetIfPresent(client.key); isPresent {
-		return record.Reuse()
-	}
-	return nil
 }

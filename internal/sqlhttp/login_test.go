@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"runtime"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
@@ -21,39 +25,67 @@ import (
 // slowLoginCluster delays each read of a header, so that a request's statement would finish first.
 type slowLoginCluster struct {
 	kv.Cluster
-	isSlow    atomic.Bool
-	openCount atomic.Int64
+	isSlow atomic.Bool
 }
 
 func (c *slowLoginCluster) OpenDatabase(ctx context.Context, name string, version kv.Version) (kv.Database, kv.Header, kv.Catalog, error) {
-	c.openCount.Add(1)
 	if c.isSlow.Load() {
 		time.Sleep(50 * time.Millisecond)
 	}
 	return c.Cluster.OpenDatabase(ctx, name, version)
 }
 
-func TestReadOnKeepAliveConnectionReadsNoHeader(t *testing.T) {
+// readCountingSender counts the reads of rows.
+type readCountingSender struct {
+	kv.Sender
+	readCount atomic.Int64
+}
+
+func (s *readCountingSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	if message.Type(request[0]) == message.TypeRead {
+		s.readCount.Add(1)
+	}
+	return s.Sender.Send(ctx, clusterKey, request)
+}
+
+func TestRequestWithReplacedPasswordReadsNothing(t *testing.T) {
 	storage := storagetest.NewCluster(t)
-	cluster := &slowLoginCluster{Cluster: storage}
-	node := sqltest.StartNodeWithOptions(t, storage, sql.Options{Cluster: cluster}, pgwire.Options{})
+	sender := &readCountingSender{Sender: storage}
+	node := sqltest.StartNodeWithOptions(t, storage, sql.Options{Cluster: storage.NewClient(kvclient.Config{Sender: sender})}, pgwire.Options{})
 	_, endpoint := startServer(t, node)
 	client := testClient{t: t, endpoint: endpoint, databaseURL: node.CreateDatabase("shop")}
 	client.post(http.StatusOK, `{"query": "CREATE TABLE t (id int)"}`)
-	readOnlyVerifier, err := tenant.MakeVerifier("read-only", 1)
+	client.post(http.StatusOK, `{"query": "SELECT * FROM t"}`)
+	client.post(http.StatusOK, `{"query": "SELECT * FROM t"}`)
+	verifier, err := tenant.MakeVerifier("replacement", 1)
 	require.NoError(t, err)
-	for _, verifier := range [][]byte{nil, readOnlyVerifier} {
-		_, err := storage.UpdateDatabase(t.Context(), "shop", kv.DatabaseUpdate{ReadOnlyVerifier: &verifier})
-		require.NoError(t, err)
-		cluster.openCount.Store(0)
-		const repetitionCount = 100
-		for range repetitionCount {
-			client.post(http.StatusOK, `{"query": "SELECT * FROM t"}`)
-			client.post(http.StatusOK, `{"query": "SELECT 1"}`)
-		}
-		// A query that a busy machine delays reads one.
-		require.Less(t, cluster.openCount.Load(), int64(repetitionCount))
+	_, err = storage.UpdateDatabase(t.Context(), "shop", kv.DatabaseUpdate{Verifier: verifier})
+	require.NoError(t, err)
+	sender.readCount.Store(0)
+	require.Contains(t, client.post(http.StatusBadRequest, `{"query": "SELECT * FROM t"}`), `"28P01"`)
+	require.Zero(t, sender.readCount.Load())
+}
+
+func TestLoginsRetainNoConnectionString(t *testing.T) {
+	const requestCount, paddingSize = 100, 60_000
+	owner := startEndpoint(t)
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.GC() // It empties the pools.
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
 	}
+	owner.post(http.StatusOK, `{"query": "SELECT 1"}`)
+	startSize := measureHeap()
+	for index := range requestCount {
+		client, suffix := owner, fmt.Sprint("&application_name=", index, strings.Repeat("x", paddingSize))
+		client.databaseURL += suffix
+		client.post(http.StatusOK, `{"query": "SELECT 1"}`)
+		client.databaseURL = fmt.Sprintf("postgres://name%d:wrong@localhost/name%[1]d?%s", index, suffix)
+		client.post(http.StatusBadRequest, `{"query": "SELECT 1"}`)
+	}
+	require.Less(t, measureHeap()-startSize, int64(requestCount*paddingSize/2))
 }
 
 func TestRequestWithReplacedPasswordHasNoEffect(t *testing.T) {

@@ -16,23 +16,37 @@ import (
 )
 
 func (h *Handler) serveTunnel(writer http.ResponseWriter, request *http.Request) {
-	recorder := &hijackRecorder{ResponseWriter: writer}
-	socket, err := websocket.Accept(recorder, request, &websocket.AcceptOptions{OriginPatterns: []string{"*"}})
-	if err == nil {
-		h.wire.ServeTunnel(startTunnel(socket, recorder.transport), ingress.GetTicket(request.Context()))
+	if accepted := acceptTunnel(writer, request); accepted != nil {
+		h.wire.ServeTunnel(accepted, ingress.GetTicket(request.Context()))
 	}
+}
+
+// acceptTunnel returns nil if it has answered the request with an error.
+func acceptTunnel(writer http.ResponseWriter, request *http.Request) *tunnel {
+	recorder := &hijackRecorder{ResponseWriter: writer}
+	socket, err := websocket.Accept(recorder, request, &websocket.AcceptOptions{
+		OriginPatterns: []string{"*"}, OnPingReceived: func(context.Context, []byte) bool { return recorder.transport.admitPing() },
+	})
+	if err != nil {
+		return nil
+	}
+	return startTunnel(socket, recorder.transport)
 }
 
 // hijackRecorder keeps the connection that a WebSocket takes over.
 type hijackRecorder struct {
 	http.ResponseWriter
-	transport net.Conn
+	transport *frameLimiter
 }
 
 // Hijack implements http.Hijacker.
-func (r *hijackRecorder) Hijack() (_ net.Conn, buffers *bufio.ReadWriter, err error) {
-	r.transport, buffers, err = http.NewResponseController(r.ResponseWriter).Hijack()
-	return r.transport, buffers, err
+func (r *hijackRecorder) Hijack() (net.Conn, *bufio.ReadWriter, error) {
+	hijacked, buffers, err := http.NewResponseController(r.ResponseWriter).Hijack()
+	if err != nil {
+		return nil, nil, err
+	}
+	r.transport = newFrameLimiter(hijacked)
+	return r.transport, buffers, nil
 }
 
 // A tunnel reads at most maxQueuedSize bytes ahead of its session, in chunks of up to chunkSize bytes.
@@ -47,13 +61,16 @@ const closeTimeout = 500 * time.Millisecond
 type tunnel struct {
 	net.Conn
 	socket    *websocket.Conn
-	transport net.Conn
+	transport *frameLimiter
 	// pipe yields what has been read.
 	pipe     net.Conn
 	hasEnded atomic.Bool
+	// paceInput is nil before the login. unpacedFrameCount counts the frames with payload that it has not been told of.
+	paceInput         func(size int)
+	unpacedFrameCount atomic.Int64
 }
 
-func startTunnel(socket *websocket.Conn, transport net.Conn) *tunnel {
+func startTunnel(socket *websocket.Conn, transport *frameLimiter) *tunnel {
 	reader, writer := net.Pipe()
 	t := &tunnel{Conn: websocket.NetConn(context.Background(), socket, websocket.MessageBinary), socket: socket, transport: transport, pipe: reader}
 	chunks := make(chan []byte)
@@ -97,6 +114,8 @@ func (t *tunnel) receiveChunks(chunks chan<- []byte) {
 	for buffer := make([]byte, chunkSize); ; {
 		size, err := t.Conn.Read(buffer)
 		if size > 0 {
+			t.transport.recordPayload(size)
+			t.unpacedFrameCount.Add(1)
 			chunks <- bytes.Clone(buffer[:size])
 		}
 		if err != nil {
@@ -109,12 +128,23 @@ func (t *tunnel) receiveChunks(chunks chan<- []byte) {
 func (t *tunnel) IsClosedByPeer() bool { return t.hasEnded.Load() }
 
 // NetConn returns the transport, as that of tls.Conn does.
-func (t *tunnel) NetConn() net.Conn { return t.transport }
+func (t *tunnel) NetConn() net.Conn { return t.transport.Conn }
 
-func (t *tunnel) Read(destination []byte) (int, error) { return t.pipe.Read(destination) }
+// SetInputPacer implements pgwire.Tunnel.
+func (t *tunnel) SetInputPacer(paceInput func(size int)) { t.paceInput = paceInput }
+
+func (t *tunnel) Read(destination []byte) (int, error) {
+	// A frame takes as long to receive as equivalentFrameSize bytes.
+	const minPacedFrameCount, equivalentFrameSize = 256, 1000
+	if t.paceInput != nil && t.unpacedFrameCount.Load() >= minPacedFrameCount {
+		t.paceInput(int(t.unpacedFrameCount.Swap(0)) * equivalentFrameSize)
+	}
+	return t.pipe.Read(destination)
+}
 
 // Close exchanges the Close frames first, because closing the stream during a read would drop the transport without them.
 func (t *tunnel) Close() error {
+	time.AfterFunc(closeTimeout, t.transport.cancelWaits)
 	return errors.Join(t.pipe.Close(), t.transport.SetDeadline(time.Now().Add(closeTimeout)), t.socket.Close(websocket.StatusNormalClosure, ""), t.Conn.Close())
 }
 

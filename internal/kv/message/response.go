@@ -124,8 +124,6 @@ type Response struct {
 	VoterCount int
 	// NeedsUpload is set for a commit that must not be acknowledged before an AwaitBackup, because its upload is expected to be late.
 	NeedsUpload bool
-	// LoginDigest is that of the header. Only home sets it, for a Read.
-	LoginDigest kv.LoginDigest
 	// StreamUpdates answers ReadStream and CheckStreams.
 	StreamUpdates []StreamUpdate
 
@@ -186,7 +184,7 @@ func (r *Response) codeFields(c *coder) {
 	codeBool(c, 22, &r.NeedsUpload)
 	codeRecords(c, 23, &r.StreamUpdates, codeStreamUpdate)
 	codeInteger(c, 24, &r.BudgetLevel)
-	codeInteger(c, 30, &r.LoginDigest)
+	// Tag 30 is reserved.
 }
 
 func (d *Details) codeFields(c *coder) {

@@ -108,7 +108,6 @@ type StreamUpdate struct {
 	// Events lead from the position to the database's state at Version, which is a snapshot.
 	Events                 []byte
 	Version, SchemaVersion kv.Version
-	LoginDigest            kv.LoginDigest
 }
 
 func codeStreamUpdate(c *coder, update *StreamUpdate) {
@@ -117,5 +116,5 @@ func codeStreamUpdate(c *coder, update *StreamUpdate) {
 	codeBytes(c, 4, &update.Events)
 	codeInteger(c, 5, &update.Version)
 	codeInteger(c, 6, &update.SchemaVersion)
-	codeInteger(c, 12, &update.LoginDigest)
+	// Tag 12 is reserved.
 }

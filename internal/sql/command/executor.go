@@ -11,7 +11,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/activity"
-	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -228,9 +227,6 @@ func (e *Executor) startPortal(p *portal.Portal) error {
 	p.IsStarted = true
 	e.Runner.RecordPortalStart(p.Statement)
 	if p.Statement.Command == "" {
-		if err := e.environment.RequireLogin(); err != nil {
-			return err
-		}
 		return e.startUtility(p)
 	} else if p.OriginalText != "" {
 		return e.startParameterizedQuery(p)
@@ -337,11 +333,6 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	if p.Statement.IsExemptQuery() && (compiled.CallsUserFunctions || len(compiled.TypeDefinerOIDs) > 0) {
 		// The database defines a function or a type with one of the exempt names.
 		if err := e.checkBudget(p.Statement); err != nil {
-			return err
-		}
-	}
-	if compiled.ModifiesData || compiled.LocksRows || compiled.CallsUserFunctions || compiled.Volatility == builtins.Volatile {
-		if err := e.environment.RequireLogin(); err != nil {
 			return err
 		}
 	}

@@ -38,10 +38,6 @@ func (e *Environment) checkDomain(declared *types.Type, domain *types.Domain, va
 	if value.IsNull() && definition.Columns[0].NotNull {
 		return newDomainViolation(sqlstate.NotNullViolation, declared.Domain, "", "domain %s does not allow null values", declared)
 	}
-	// The functions that a check calls are not part of the statement's plan.
-	if err := e.RequireLogin(); err != nil {
-		return err
-	}
 	if err := e.Meter.EnterCall(); err != nil {
 		return err
 	}

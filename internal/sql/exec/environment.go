@@ -18,8 +18,6 @@ import (
 // Environment is everything that an execution takes from its session. Executions read it on every use and never
 // copy it, so a session keeps one and updates it between calls. Nested executions share it.
 type Environment struct {
-	// AwaitLogin is nil unless the session's password check is still in progress. It then returns the result.
-	AwaitLogin func() error
 	// Context is passed to functions. Its Meter is required, and its Host must be this Environment.
 	builtins.Context
 	// StatementContext cancels the storage requests of the current statement or fetch.
@@ -111,14 +109,4 @@ type SuspendedCall interface {
 	ReadRow(row []types.Datum) (bool, error)
 	// Close must be called exactly once.
 	Close()
-}
-
-// RequireLogin precedes everything but a query without effects, which may run while the password is being checked.
-func (e *Environment) RequireLogin() error {
-	if e.AwaitLogin == nil {
-		return nil
-	}
-	e.Meter.Pause()
-	defer e.Meter.Resume()
-	return e.AwaitLogin()
 }

@@ -22,8 +22,7 @@ type storageTxn struct {
 	// statement is the last argument of DescribeStatement.
 	statement kv.Statement
 	// txnCount is the number of storage transactions that the session has begun.
-	txnCount    int
-	loginDigest kv.LoginDigest
+	txnCount int
 	// temporaryStore is nil unless the session has temporary objects, or its transaction has had some.
 	temporaryStore *temporary.Store
 	// visibleWriteLimit, unless it is zero, bounds kv.ReadOptions.Before.
@@ -54,9 +53,6 @@ const urgentTxnCount = 4
 
 func (t *storageTxn) isUrgent() bool { return t.txnCount <= urgentTxnCount }
 
-// GetLoginDigest returns the last value of kv.TxnOptions.LoginDigest.
-func (r *Runner) GetLoginDigest() kv.LoginDigest { return r.storage.loginDigest }
-
 // beginProbe starts a transaction that reads only to estimate. It must not wait for a lock, which the session's transaction may hold.
 func (t *storageTxn) beginProbe() kv.Txn {
 	r := t.runner
@@ -76,7 +72,7 @@ func (t *storageTxn) beginTxn() {
 	t.isInteractive = current.isInteractive || !r.retryScope.isRetryable()
 	t.txnCount++
 	t.Txn = r.database.Storage.Begin(kv.TxnOptions{
-		ReplayCount: r.record.replayCount, Recycled: t.ended, LoginDigest: &t.loginDigest, IsReadOnly: r.isSessionReadOnly,
+		ReplayCount: r.record.replayCount, Recycled: t.ended, IsReadOnly: r.isSessionReadOnly,
 		IsAdmitted: current.hasQueried, IsUrgent: t.isUrgent(), SessionID: r.sessionID, Terminate: r.terminate,
 		SchemaVersion: r.Session.schema.Version, Meter: r.meter, Interactive: t.isInteractive, SchemaPolicy: (*schemaPolicy)(r),
 	})

@@ -41,8 +41,6 @@ func (a *attempt) admitLocked() error {
 	if checksHeader {
 		if err := a.checkRecoveryVersion(); err != nil {
 			return err
-		} else if a.header != nil && request.GetType() == message.TypeRead {
-			a.response.LoginDigest = a.header.ComputeLoginDigest()
 		}
 	}
 	// A span lock is taken first, or DDL that queues behind other DDL would never get it.

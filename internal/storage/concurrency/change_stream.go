@@ -140,7 +140,7 @@ func (s *changeStream) readLocked(offset uint64, now time.Duration) message.Stre
 		return message.StreamUpdate{Outcome: message.StreamUnavailable}
 	}
 	return message.StreamUpdate{
-		Events: s.events[offset-s.startOffset:], Version: v.leader.getAppliedVersion(), SchemaVersion: v.header.SchemaVersion, LoginDigest: v.header.ComputeLoginDigest(),
+		Events: s.events[offset-s.startOffset:], Version: v.leader.getAppliedVersion(), SchemaVersion: v.header.SchemaVersion,
 	}
 }
 
