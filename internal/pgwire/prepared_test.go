@@ -148,6 +148,43 @@ func TestTypeInferredDuringMigrationDoesNotRoundArgument(t *testing.T) {
 	}
 }
 
+func TestNarrowIntegerDescribedDuringMigrationIsStale(t *testing.T) {
+	describe := messages{&pgproto3.Describe{ObjectType: 'S', Name: "s"}, &pgproto3.Sync{}}
+	prepare := append(messages{&pgproto3.Parse{Name: "s", Query: "SELECT id FROM payment WHERE amount = $1"}}, describe...)
+	makeExecution := func(argumentSize int) messages {
+		argument := append(make([]byte, argumentSize-1), 7)
+		bind := &pgproto3.Bind{PreparedStatement: "s", ParameterFormatCodes: []int16{1}, Parameters: [][]byte{argument}}
+		return messages{bind, &pgproto3.Execute{}, &pgproto3.Sync{}}
+	}
+	const stale, found = "E:0A000 Z:I", "2 D:1 C:SELECT_1 Z:I"
+	for name, test := range map[string]struct {
+		oldType, newType, outcome string
+		isDescribedBefore         bool
+		after                     messages
+		expected                  string
+	}{
+		"widened":            {"int", "bigint", "COMMIT", false, makeExecution(4), stale},
+		"described again":    {"int", "bigint", "COMMIT", false, describe, stale},
+		"narrowed":           {"bigint", "int", "COMMIT", false, makeExecution(8), found},
+		"rolled back":        {"int", "bigint", "ROLLBACK", false, makeExecution(4), found},
+		"before a migration": {"int", "bigint", "COMMIT", true, makeExecution(4), found},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, other := openItems(t)
+			other.Run("CREATE TABLE payment (id int, amount " + test.oldType + "); INSERT INTO payment VALUES (1, 7)")
+			if test.isDescribedBefore {
+				client.exchange(prepare, "1 t T Z:I")
+			}
+			other.Run("BEGIN; ALTER TABLE payment ALTER amount TYPE " + test.newType)
+			if !test.isDescribedBefore {
+				client.exchange(prepare, "1 t T Z:I")
+			}
+			other.Run(test.outcome)
+			client.exchange(test.after, test.expected)
+		})
+	}
+}
+
 func TestReadDescribedBeforeMigrationKeepsItsType(t *testing.T) {
 	client, other := openItems(t)
 	other.Run("CREATE TABLE event (day date); INSERT INTO event VALUES ('2024-01-01')")

@@ -8,7 +8,7 @@ For the rest of the connection, `WHERE v = $1` rounded its argument to the old t
 **Cause.** The first description or execution [fixed the parameter types](text-argument-changes-type-after-ddl.md), although these statements do not wait for migrations. PostgreSQL's Parse waits, and infers the new type.
 
 **Fix.** The types are kept only if they are verified: the description found no open migration in the database, or the first execution wrote a row of the statement's only table.
-Otherwise a text argument takes the new type, and a binary one gets the `0A000` that makes drivers prepare again, unless both types are integers or strings.
+Otherwise a text argument takes the new type, and a binary one gets the `0A000` that makes drivers prepare again, unless the old type holds every value of the new one.
 
 **Rejected.** Making reads wait would break the promise that readers do not wait for DDL. Checking for a migration at the first execution would add a round trip.
 
@@ -37,6 +37,16 @@ and functions had no open migration. Until it has those, each execution repeats 
 
 **Tests.** `TestExecutedStatementDoesNotChangeItsTypes`, and in test/bugs/clients `undescribed_read_changes_parameter_type` and `binary_argument_after_null_changes_type`.
 
-## Open
+## A narrower integer type stayed in the description
 
-A read that is described during a migration from `integer` to `bigint` reports `integer`, so asyncpg refuses larger values until it prepares the statement again.
+A read that was described during a migration from `integer` to `bigint` reported `integer` and kept working, so asyncpg refused larger values for the rest of the connection.
+
+| Option | Outcome |
+| --- | --- |
+| The description waits, as in PostgreSQL | Rejected: most reads have an integer parameter, and readers do not wait for DDL. |
+| An unverified description reports `bigint` | Rejected: it changes the choice of functions and operators, also if the migration alters another column. |
+| **A type is retained only if it holds every value of the new one** | Chosen. The next execution with a binary argument, or the next description, gets the `0A000` that makes drivers prepare again. |
+
+Until that execution, the driver refuses a larger value with its own error and sends nothing. It does the same with PostgreSQL for a statement that was prepared just before the migration.
+
+**Test.** `TestNarrowIntegerDescribedDuringMigrationIsStale`.

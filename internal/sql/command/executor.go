@@ -107,6 +107,7 @@ func NewExecutor(config Config) *Executor {
 	environment.Session, environment.Host, environment.SendNotice = (*host)(e), environment, e.addNotice
 	environment.Names, environment.SystemTables = pgcatalog.NewObjectNames(environment), pgcatalog.SystemTables{}
 	environment.BufferMeter = environment.Meter
+	environment.CheckWritable = func(command string) error { return e.Runner.CheckWritable(command) }
 	environment.Routines, environment.Triggers = e.routines, e.routines
 	environment.CopyStream, _ = config.Output.Client.(exec.CopyStream)
 	e.Runner = transaction.NewRunner(transaction.Config{

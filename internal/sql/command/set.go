@@ -16,6 +16,8 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
+const transactionDeferrable = "transaction_deferrable"
+
 // getSetting returns a run-time parameter as SHOW prints it, or false if none has the name.
 func (e *Executor) getSetting(name string) (string, bool) {
 	switch settings.NormalizeName(name) {
@@ -34,6 +36,13 @@ func (e *Executor) assignSetting(name, text string, isLocal bool) error {
 		return e.assignReadOnly(text)
 	case settings.SessionAuthorization:
 		return e.assignSessionUser(text, isLocal)
+	case transactionDeferrable:
+		if _, err := settings.ParseBoolean(transactionDeferrable, text); err != nil {
+			return err
+		} else if err := e.Runner.CheckDeferrableAssignable(); err != nil {
+			return err
+		}
+		isLocal = true
 	case settings.Role:
 		if err := e.checkRoleAssignment(text); err != nil {
 			return err
@@ -124,9 +133,12 @@ func (e *Executor) executeSet(node *pg.VariableSetStmt) (string, error) {
 }
 
 func (e *Executor) resetSetting(node *pg.VariableSetStmt) error {
-	if settings.NormalizeName(node.Name) == settings.SessionAuthorization {
+	switch name := settings.NormalizeName(node.Name); name {
+	case settings.SessionAuthorization:
 		// As in PostgreSQL, this implies RESET ROLE.
 		return e.assignSetting(settings.Role, e.resetSettings.RoleName, node.IsLocal)
+	case settings.TransactionReadOnly, transactionDeferrable, "transaction_isolation":
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, `parameter "%s" cannot be reset`, name)
 	}
 	text, _ := e.resetSettings.Get(node.Name)
 	return e.assignSetting(node.Name, text, node.IsLocal)

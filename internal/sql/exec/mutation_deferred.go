@@ -117,7 +117,9 @@ func runDeferredChecks(environment *Environment, checks []deferredCheck) error {
 		case err != nil:
 		case check.reference == nil:
 		case check.isRemoval:
-			err = queue.addRemovedKey(check.reference, catalog.ActionNoAction, removedKey{oldValues: check.values})
+			if err = checkParentLockable(environment, check.reference); err == nil {
+				err = queue.addRemovedKey(check.reference, catalog.ActionNoAction, removedKey{oldValues: check.values})
+			}
 		default:
 			err = check.verify(environment)
 		}

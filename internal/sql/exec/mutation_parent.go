@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -77,7 +78,18 @@ func (c *parentCheck) verify(environment *Environment) error {
 	if err != nil {
 		return err
 	}
+	if err := checkParentLockable(environment, c.reference); err != nil {
+		return err
+	}
 	return requireParent(environment, key, c.reference, c.values)
+}
+
+// checkParentLockable rejects a foreign key check in a transaction that became read-only after its write, because PostgreSQL's check locks a row.
+func checkParentLockable(environment *Environment, reference *plan.Reference) error {
+	if environment.CheckWritable == nil || catalog.IsTemporary(reference.Parent.OID) {
+		return nil
+	}
+	return environment.CheckWritable("SELECT FOR KEY SHARE")
 }
 
 // requireParent retains values.

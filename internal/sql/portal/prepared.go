@@ -91,7 +91,7 @@ func (p *Prepared) RecordFirstExecution(parameterTypes []*types.Type, columns []
 // GetSignature returns the signature that gives the statement its fixed parameter types. inferredTypes are those that p.Signature
 // gives under the current catalog. arguments is nil for the description of a statement, and isFirstUse is that of their Binding.
 //
-// A text argument has its verified type, or the inferred one until there is one. A binary argument, which the client has already encoded,
+// A text argument has its verified type, or the inferred one until there is one. A repeated description, or a binary argument,
 // gives ErrStaleStatement unless it passes canRetainType. So does any change of types for which no verification was attempted.
 func (p *Prepared) GetSignature(inferredTypes []*types.Type, arguments []compiler.Argument, isFirstUse bool) (compiler.Signature, error) {
 	isCurrent := func(recorded []*types.Type) bool {
@@ -108,8 +108,7 @@ func (p *Prepared) GetSignature(inferredTypes []*types.Type, arguments []compile
 	oids := make([]types.OID, len(p.clientTypes))
 	for index, parameterType := range p.clientTypes {
 		switch inferred := inferredTypes[index]; {
-		case arguments == nil:
-		case arguments[index].IsNull || arguments[index].Format == output.FormatText:
+		case arguments != nil && (arguments[index].IsNull || arguments[index].Format == output.FormatText):
 			parameterType = inferred
 		case !canRetainType(parameterType, inferred):
 			return "", ErrStaleStatement
@@ -119,14 +118,14 @@ func (p *Prepared) GetSignature(inferredTypes []*types.Type, arguments []compile
 	return compiler.MakeSignature(oids), nil
 }
 
-// canRetainType reports whether a client that encodes a value of type inferred as type described cannot round it.
+// canRetainType reports whether a client that encodes a value of type inferred as type described can neither round nor refuse it.
 func canRetainType(described, inferred *types.Type) bool {
 	if described.Element != nil && inferred.Element != nil {
 		described, inferred = described.Element, inferred.Element
 	}
-	isInteger := func(t *types.Type) bool { return t.Is(types.Int2) || t.Is(types.Int4) || t.Is(types.Int8) }
+	isWiderInteger := described.Is(types.Int8) && inferred.Is(types.Int4) || (described.Is(types.Int8) || described.Is(types.Int4)) && inferred.Is(types.Int2)
 	isString := func(t *types.Type) bool { return t.Is(types.Text) || t.Is(types.Varchar) }
-	return described.Is(inferred) || isInteger(described) && isInteger(inferred) || isString(described) && isString(inferred)
+	return described.Is(inferred) || isWiderInteger || isString(described) && isString(inferred)
 }
 
 // CheckColumns fails if a schema change has altered the result that the client expects. isFirstUse is that of the Binding.

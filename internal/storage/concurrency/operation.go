@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"runtime/debug"
@@ -39,7 +40,8 @@ type operation struct {
 	responder  kv.Responder
 	request    message.Request
 	footprint  footprint
-	arrivedAt  time.Duration
+	// firstAttemptAt is zero until the operation has left the queues of its node.
+	arrivedAt, firstAttemptAt time.Duration
 	// memorySize counts in requestMemory, and replySize in replyMemory.
 	memorySize, replySize int64
 	// existences is nil, or has the result of readConditionKeys for each mutation.
@@ -238,6 +240,7 @@ func (a *attempt) attach() (err error) {
 		return errNotLeader
 	}
 	a.now = a.server.config.Clock.Now()
+	a.firstAttemptAt = cmp.Or(a.firstAttemptAt, a.now)
 	a.isHome = len(a.clusterKey) == len(a.tenant.prefix)
 	a.tenant.mutex.Lock()
 	defer a.tenant.mutex.Unlock()

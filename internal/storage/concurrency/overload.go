@@ -123,7 +123,8 @@ func (o *operation) EndGateWait(isShed bool) {
 }
 
 // hasQueuedTooLong reports whether a request that is not admitted yet should be shed. Each database has its own queues,
-// and the scheduler serves the least served first, so only one that asks for more than its share gets here.
+// and the scheduler serves the least served first, so only one that asks for more than its share gets here. A later wait,
+// as for a handover or a change of the header, is no overload.
 func (a *attempt) hasQueuedTooLong() bool {
-	return a.request.Stage == admission.StageNew && a.now-a.arrivedAt > maxQueueTime && a.tenant.referenceCount.Load() > minBacklogCount
+	return a.request.Stage == admission.StageNew && a.firstAttemptAt-a.arrivedAt > maxQueueTime && a.tenant.referenceCount.Load() > minBacklogCount
 }

@@ -58,6 +58,22 @@ func TestBacklogIsShedAfterASecond(t *testing.T) {
 	require.Equal(t, "scan: ok version=2\n", s.output.String())
 }
 
+func TestWaitForAHandoverShedsNothing(t *testing.T) {
+	const requestCount = 2 * minBacklogCount
+	s := newScript(t)
+	s.runCommand("store-locks", nil, "")
+	s.output.Reset()
+	for index := range requestCount {
+		request := &message.Request{Body: &message.Acquire{}, Incarnation: scriptIncarnation, Stage: admission.StageNew, TxnID: uint64(index + 1), Locker: &message.Locker{}}
+		s.sendRequest("acquire", scriptPrefix, request)
+	}
+	s.advanceClock(2 * maxQueueTime)
+	require.Empty(t, s.output.String())
+	s.runCommand("fail-handover", nil, "")
+	s.advanceClock(frozenLocksDelay)
+	require.Equal(t, requestCount, strings.Count(s.output.String(), "acquire: ok"), s.output.String())
+}
+
 // slowResponder is a connection that has sent nothing until isDrained is set.
 type slowResponder struct {
 	statuses  []message.Status
