@@ -115,8 +115,12 @@ func (e *export) exportChanges(ctx context.Context) error {
 			return err
 		}
 	}
+	failed := e.advance
 	if err := e.readFirstPage(ctx, aboveAllChanges); err != nil {
 		return err
+	} else if !e.continuesFrom(&failed) {
+		// The lost history is that of a deleted database, or another node has uploaded it.
+		return e.exportChanges(ctx)
 	}
 	if e.page.Usage.StorageBytes > maxSmallDatabaseSize && !e.allowsLargeImage {
 		return errLargeImage
@@ -133,12 +137,17 @@ func (e *export) exportChanges(ctx context.Context) error {
 		return err
 	}
 	state := e.page.State
-	if state.PendingVersion == 0 || version < max(state.PendingVersion, e.page.Header.SchemaVersion) {
+	if !e.continuesFrom(&failed) || state.PendingVersion == 0 || version < max(state.PendingVersion, e.page.Header.SchemaVersion) {
 		return errSuperseded
 	}
 	e.advance.ClosesGap, e.advance.ResolvedVersion = true, version
 	extent := message.Extent{From: state.Cursor, To: version, FirstVersion: state.PendingVersion, FirstTime: state.PendingTime, LastTime: lastTime}
 	return e.writeGapImage(ctx, extent)
+}
+
+// continuesFrom reports whether e.page has the database and the cursor from which earlier starts.
+func (e *export) continuesFrom(earlier *message.AdvanceBackup) bool {
+	return e.advance.DatabaseID == earlier.DatabaseID && e.advance.Cursor == earlier.Cursor
 }
 
 // readChangeTime returns the time of the logged change of version, once that is resolved.
