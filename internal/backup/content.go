@@ -100,7 +100,7 @@ func (c *backupContent) visitDatabases(ctx context.Context, span keys.Span, visi
 			if c.scansAllObjects {
 				gapSpans = []keys.Span{slice.Span}
 			}
-			group, err := c.findDatabases(decoded.visitInventory, func(name string) bool { return !c.isNameInSpan(name, gapSpans...) })
+			group, err := c.findDatabasesInSlice(ctx, decoded, func(name string) bool { return !c.isNameInSpan(name, gapSpans...) })
 			if err != nil {
 				return err
 			}

@@ -95,10 +95,14 @@ func decodeInventory(slice *manifest.Slice) (*inventory, error) {
 	decoded.entries = slices.DeleteFunc(decoded.entries, func(listed entry) bool {
 		return listed.origin != originSummary && isRemoved[objectUse{listed.database, listed.Object}]
 	})
-	slices.SortFunc(decoded.entries, func(left, right entry) int {
+	decoded.sortEntries()
+	return decoded, nil
+}
+
+func (i *inventory) sortEntries() {
+	slices.SortFunc(i.entries, func(left, right entry) int {
 		return cmp.Or(cmp.Compare(right.Object.Time, left.Object.Time), cmp.Compare(left.origin, right.origin))
 	})
-	return decoded, nil
 }
 
 func (i *inventory) addCheckpoint(database databaseKey, record message.ManifestRecord) {

@@ -89,7 +89,7 @@ func (v *verification) verifySpan(ctx context.Context, content *backupContent, s
 
 // verifySlice reports only the damage that a later listing of the manifest confirms, since a running cluster deletes garbage meanwhile.
 func (v *verification) verifySlice(ctx context.Context, content *backupContent, slice *manifest.Slice, decoded *inventory, needsConfirmation bool) error {
-	group, err := content.findDatabases(decoded.visitInventory, func(string) bool { return true })
+	group, err := content.findDatabasesInSlice(ctx, decoded, func(string) bool { return true })
 	if err != nil {
 		return err
 	}
