@@ -32,7 +32,7 @@ Since no fact is ordered against another writer's, splits, merges and leader cha
 | Is a record missing? | Segments have consecutive sequence numbers. A failed write is replaced by the next, whose name covers both numbers. A [length marker](bugs/manifest-tail-is-lost-with-cluster.md) in another prefix counts them. It has replaced an empty segment that idle writers added. |
 | Is a database missing? | A leader writes a checkpoint of each span that it leads, once per seventh of the window. The checkpoints must cover the key space. They also list the databases that are not uploaded yet, so a new store shows what it lacks. |
 | Where is one database? | A segment's name has a 512-bit filter of its keys, and its blocks are sorted. A writer merges 32 segments into one, twice, from its own memory. |
-| When does a log end? | When checkpoints of all of its keys have repeated everything from before the restore window. It is first replaced by an empty segment, so an interrupted deletion is no gap. |
+| When does a log end? | When checkpoints of all of its keys, which [follow its last record](bugs/late-clock-drops-commits-from-manifest.md), have repeated everything from before the restore window. It is first replaced by an empty segment, so an interrupted deletion is no gap. |
 | How is a gap repaired? | A verification names it in `repairs/`. A checkpoint that was read after that request names it too, and then makes it harmless for its span. That order is causal. |
 
 A checkpoint reads the replicated extent index, so an upgraded cluster uploads no rows again.
@@ -67,7 +67,7 @@ An idle database adds no request of its own. It costs one checkpoint record per 
 
 ## Limits
 
-- A store that loses a whole log, with its marker, looks like an earlier store. A running storage node notices that within 16 s for its uploads and checkpoints. After the loss of the cluster, nothing does.
+- A store that loses a whole log, with its marker and its entries in the [registry](bugs/manifest-log-is-lost-with-cluster.md), looks like an earlier store.
 - The scan of all directories remains. It reads the stores of formats 2 and 3, finds history from before an upgrade, and salvages the keys of a gap.
 - Wall time still orders extents with a return to old disks, and deletions with the changes of another cluster. Removing that needs a history number that all nodes of a cluster agree on after a rollback.
 - A forced recovery is recorded by its version, not by the IDs of the databases that it has lost.

@@ -14,6 +14,9 @@ import (
 // maxCheckpointBatchSize bounds the records of one segment of a checkpoint.
 const maxCheckpointBatchSize = 4 << 20
 
+// maxReplacingPassCount bounds the calls of writeCheckpoints per epoch whose checkpoints name the expired logs, however often leaderships move.
+const maxReplacingPassCount = 8
+
 // checkpointEpoch is a time in which a node describes each key that it leads once, however often the key's range splits, merges
 // or changes its leader. Another one starts with each log period, each store identity and each known gap of the manifest.
 type checkpointEpoch struct {
@@ -21,6 +24,9 @@ type checkpointEpoch struct {
 	endTime        int64
 	repairedGapIDs []string
 	writtenSpans   []keys.Span
+	passCount      int
+	// logs precedes the first checkpoint of the epoch. earlierLogs is that of an epoch that has lasted a whole period, or nil.
+	logs, earlierLogs manifest.LogListing
 }
 
 // selectCheckpointEpoch returns a copy of the current epoch, or a new one. It requires storeIDs.
@@ -30,11 +36,16 @@ func (u *Uploader) selectCheckpointEpoch() checkpointEpoch {
 	if gapIDs := u.maintenance.knownGapIDs.Load(); gapIDs != nil {
 		next.repairedGapIDs = *gapIDs
 	}
-	if last == nil || last.storeID != next.storeID || now >= last.endTime ||
-		slices.ContainsFunc(next.repairedGapIDs, func(id string) bool { return !slices.Contains(last.repairedGapIDs, id) }) {
-		return next
+	switch {
+	case last == nil || last.storeID != next.storeID:
+	case now >= last.endTime:
+		next.earlierLogs = last.logs
+	case slices.ContainsFunc(next.repairedGapIDs, func(id string) bool { return !slices.Contains(last.repairedGapIDs, id) }):
+		next.earlierLogs = last.earlierLogs
+	default:
+		return *last.cloneEpoch()
 	}
-	return *last.cloneEpoch()
+	return next
 }
 
 // cloneEpoch shares no writtenSpans, since keys.Span.Subtract sorts them.
@@ -51,12 +62,37 @@ func (e *checkpointEpoch) listDueSpans(node Node) (due []keys.Span) {
 	return due
 }
 
+// selectReplacedLogs returns logs whose records all have their effects in a later checkpoint of spans. A record precedes its index
+// entry, so a recent listing qualifies only if no upload is in progress.
+func (u *Uploader) selectReplacedLogs(ctx context.Context, epoch *checkpointEpoch, spans []keys.Span) (_ manifest.LogListing, err error) {
+	if epoch.passCount++; epoch.passCount > maxReplacingPassCount {
+		return nil, nil
+	} else if epoch.logs == nil {
+		if epoch.logs, err = manifest.ListLogs(ctx, manifestBucket{u.config.Store}); err != nil {
+			return nil, err
+		}
+	}
+	if progress, err := u.measureUploads(spans); err != nil || progress.PendingDatabaseCount > 0 {
+		return epoch.earlierLogs, nil
+	}
+	return epoch.logs, nil
+}
+
 // writeCheckpoints describes the led databases that the current epoch lacks.
 func (u *Uploader) writeCheckpoints(ctx context.Context, writer *manifest.Writer) error {
 	epoch := u.selectCheckpointEpoch()
-	for due := epoch.listDueSpans(u.node); len(due) > 0; {
+	due := epoch.listDueSpans(u.node)
+	if len(due) == 0 {
+		return nil
+	}
+	replacedLogs, err := u.selectReplacedLogs(ctx, &epoch, due)
+	if err != nil {
+		return err
+	}
+	for len(due) > 0 {
 		var batch manifest.Batch
-		checkpoint := manifest.Checkpoint{WindowStart: u.config.getWindowStart(), RepairedGapIDs: epoch.repairedGapIDs}
+		checkpoint := manifest.Checkpoint{WindowStart: u.config.getWindowStart()}
+		checkpoint.RepairedGapIDs = slices.Concat(epoch.repairedGapIDs, replacedLogs.ListDeletionGapIDs(checkpoint.WindowStart))
 		for len(due) > 0 && batch.MeasureRecords() < maxCheckpointBatchSize {
 			startTime := time.Now()
 			records, end, err := u.node.ReadCheckpointPage(due[0], checkpoint.WindowStart)

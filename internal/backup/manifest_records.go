@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/backup/manifest"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -77,6 +78,9 @@ func (c *Config) newManifestWriter(hashKey []byte, periodCount int64) *manifest.
 	return manifest.NewWriter(manifest.WriterConfig{
 		Bucket: manifestBucket{c.Store}, HashKey: hashKey, GetTime: c.getTime,
 		GenerateNonce: func() uint64 { return uint64(generateNonce())<<32 | uint64(generateNonce()) },
+		MayCreateRegistry: func() bool {
+			return c.Store.cluster != nil && c.Store.cluster.source.Cache.IsActive(clusterconfig.ManifestRegistryVersion)
+		},
 		ScheduleLog: func() (rotationTime, expiryTime int64) {
 			now, period := c.getTime(), c.getLogPeriod()
 			return now + period, now + periodCount*period + logExpiryMargin.Microseconds()

@@ -18,6 +18,8 @@ const (
 	TaggedHeaderVersion Version = 5
 	// CompactChangeVersion adds deltas and commit IDs to the change log, and shifts to a record's undo.
 	CompactChangeVersion Version = 5
+	// ManifestRegistryVersion adds the registry of manifest logs to the backup.
+	ManifestRegistryVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -10,4 +10,6 @@
 
 ## Open
 
-That argument does not apply, because the node decides the order of its uploads. No fix has been tried. One would start the node's acknowledged backlogs before any bulk job whose commit is still held, and order `bulkLane` by age.
+That argument does not apply, because the node decides the order of its uploads. Ordering `bulkLane` by age does not suffice, because one object takes the extents of all waiting workers,
+and uploads above 4 MiB share the link. The unreleased commit 2724e997 defers held uploads behind acknowledged ones. To hold after a change of the leader, it needed
+two more fields in the usage record, a further lane and writer, and the cancellation of running uploads, which can starve. It has no independent test, and was not taken over.

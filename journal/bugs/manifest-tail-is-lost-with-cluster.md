@@ -17,6 +17,6 @@ That adds a PUT and a DELETE to each upload, in sequence: by calculation, 0.5 re
 | One marker that is overwritten | Some S3-compatible stores limit the writes per key and second, and snapshots can be frequent. |
 | The restore compares the newest objects with the manifest | It needs a listing of all objects or a clock, and a deletion has no object of extents. |
 
-**Limit.** Nothing refers to a log from outside, so the loss of all of its objects, in both directories, is not noticed. Neither is a return of the whole store to an earlier state.
+**Limit.** The loss of all objects of a log needs [the registry](manifest-log-is-lost-with-cluster.md). A return of the whole store to an earlier state is not noticed.
 
 **Tests.** test/bugs/backup/manifest_tail_is_lost_with_cluster, and `TestLossOfTheNewestObjectsIsReported`, which also removes the marker.

@@ -30,6 +30,8 @@ type memoryBucket struct {
 	mutex   sync.Mutex
 	objects map[string][]byte
 	latency time.Duration
+	// precedesRegistry is the negation of WriterConfig.MayCreateRegistry.
+	precedesRegistry bool
 	// afterChange, if set, returns the result of a write or a deletion that has taken effect.
 	afterChange            func(key string) error
 	now                    atomic.Int64
@@ -94,7 +96,8 @@ func (b *memoryBucket) DeleteObject(_ context.Context, key string) error {
 func (b *memoryBucket) newWriter() *Writer {
 	return NewWriter(WriterConfig{
 		Bucket: b, HashKey: testHashKey, GetTime: b.now.Load, GenerateNonce: rand.Uint64,
-		ScheduleLog: func() (int64, int64) { return b.now.Load() + testLogPeriod/2, b.now.Load() + testLogPeriod },
+		MayCreateRegistry: func() bool { return !b.precedesRegistry },
+		ScheduleLog:       func() (int64, int64) { return b.now.Load() + testLogPeriod/2, b.now.Load() + testLogPeriod },
 	})
 }
 

@@ -2,6 +2,7 @@ package manifest
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -9,7 +10,34 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 )
 
-// DeleteObsoleteLogs deletes each log of shard that has expired by windowStart, if checkpoints of storeIDs have repeated what is still needed
+// The deletion of a log is a loss like any other, and requires checkpoints that have repaired it in advance. The expiry time alone
+// does not show that they follow the log's records, since it comes from the writer's clock.
+
+// LogListing holds the lengths of all logs at one time.
+type LogListing map[logID]uint64
+
+// ListLogs makes one listing.
+func ListLogs(ctx context.Context, bucket Bucket) (LogListing, error) {
+	return listLengths(ctx, bucket, "")
+}
+
+// ListDeletionGapIDs returns the Checkpoint.RepairedGapIDs that allow the deletion of the logs that have expired by windowStart. The
+// checkpoint must have the effects of all records that preceded l.
+func (l LogListing) ListDeletionGapIDs(windowStart int64) (gapIDs []string) {
+	for log, length := range l {
+		if log.expiryTime <= windowStart {
+			gapIDs = append(gapIDs, makeDeletionGapID(log, length))
+		}
+	}
+	return gapIDs
+}
+
+// makeDeletionGapID is short, because a checkpoint has one for each expired log of the cluster.
+func makeDeletionGapID(log logID, length uint64) string {
+	return fmt.Sprintf("%x.%x", log.nonce, length)
+}
+
+// DeleteObsoleteLogs deletes each log of shard that has expired by windowStart, if later checkpoints of storeIDs have repeated what is still needed
 // of all its keys. It returns their names. It can stop at any point, and two calls can serve the same shard.
 func DeleteObsoleteLogs(ctx context.Context, bucket Bucket, storeIDs []uint64, shard uint32, windowStart int64) (deletedNames []string, _ error) {
 	logs, err := listSegments(ctx, bucket, makeShardPrefix(shard), "")
@@ -17,7 +45,8 @@ func DeleteObsoleteLogs(ctx context.Context, bucket Bucket, storeIDs []uint64, s
 	if err != nil || len(logs) == 0 {
 		return nil, err
 	}
-	spans := map[logID][]keys.Span{}
+	// A log whose deletion has been interrupted has no entry in gapIDs.
+	spans, gapIDs := map[logID][]keys.Span{}, map[logID]string{}
 	for log, segments := range logs {
 		var filter keyFilter
 		for _, listed := range segments {
@@ -26,8 +55,16 @@ func DeleteObsoleteLogs(ctx context.Context, bucket Bucket, storeIDs []uint64, s
 		lengths, err := listLengths(ctx, bucket, log.String())
 		if err != nil {
 			return nil, err
-		} else if ordered, orphanIndexes := orderSegments(segments); len(orphanIndexes) > 0 || findLostTail(log, lengths, ordered) != nil {
+		}
+		ordered, orphanIndexes := orderSegments(segments)
+		lostTail := findLostTail(log, lengths, 0, ordered)
+		if len(orphanIndexes) > 0 || lostTail != nil {
 			filter = makeFilter(keys.DatabasesSpan)
+		}
+		if length, hasMarker := lengths[log]; hasMarker {
+			gapIDs[log] = makeDeletionGapID(log, length)
+		} else if lostTail != nil {
+			gapIDs[log] = lostTail[0].gapID
 		}
 		spans[log] = filter.intersectSpan(keys.DatabasesSpan)
 	}
@@ -41,7 +78,10 @@ func DeleteObsoleteLogs(ctx context.Context, bucket Bucket, storeIDs []uint64, s
 	}
 	checkpoints := listCheckpoints(cursors)
 	for log, segments := range logs {
-		if len(subtractCheckpoints(spans[log], checkpoints, func(checkpoint Checkpoint) bool { return checkpoint.WindowStart >= log.expiryTime })) > 0 {
+		replacesLog := func(checkpoint Checkpoint) bool {
+			return checkpoint.WindowStart >= log.expiryTime && (gapIDs[log] == "" || slices.Contains(checkpoint.RepairedGapIDs, gapIDs[log]))
+		}
+		if len(subtractCheckpoints(spans[log], checkpoints, replacesLog)) > 0 {
 			continue
 		} else if err := deleteLog(ctx, bucket, log, segments); err != nil {
 			return deletedNames, err
@@ -62,6 +102,8 @@ func deleteLog(ctx context.Context, bucket Bucket, log logID, segments []segment
 	emptyKey := (&segment{log: log, lastSequence: maxSequence}).makeKey()
 	data, err := encodeSegment(Batch{}, nil, keyFilter{})
 	if err != nil {
+		return err
+	} else if err := updateRegistry(ctx, bucket, log.expiryTime); err != nil {
 		return err
 	} else if err := bucket.WriteObject(ctx, emptyKey, data); err != nil {
 		return err

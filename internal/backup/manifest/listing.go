@@ -35,10 +35,18 @@ type loss struct {
 
 // OpenReader lists the logs of storeIDs, and keeps the segments that may have keys in spans. Writers may be running.
 func OpenReader(ctx context.Context, bucket Bucket, storeIDs []uint64, spans ...keys.Span) (*Reader, error) {
-	// The later listing has the segments that these markers count, unless their log expires.
+	// The later listing has the segments that the registry and these markers count, unless their log expires.
+	registered, err := loadRegistry(ctx, bucket)
+	if err != nil {
+		return nil, err
+	}
 	lengths, err := listLengths(ctx, bucket, "")
 	unlisted := maps.Clone(lengths)
-	maps.DeleteFunc(unlisted, func(log logID, length uint64) bool { return length == 0 || !slices.Contains(storeIDs, log.storeID) })
+	maps.Copy(unlisted, registered.lengths)
+	maps.DeleteFunc(unlisted, func(log logID, registeredLength uint64) bool {
+		markedLength, hasMarker := lengths[log]
+		return hasMarker && max(markedLength, registeredLength) == 0 || !slices.Contains(storeIDs, log.storeID)
+	})
 	var shardNames []string
 	if err == nil {
 		err = bucket.ListKeys(ctx, segmentPrefix, true, func(name string, _ int64) { shardNames = append(shardNames, name) })
@@ -49,7 +57,7 @@ func OpenReader(ctx context.Context, bucket Bucket, storeIDs []uint64, spans ...
 	var mutex sync.Mutex
 	reader, filter := &Reader{bucket: bucket}, makeFilter(spans...)
 	addLog := func(ctx context.Context, log logID, listed []segment) error {
-		segments, losses, err := checkLog(ctx, bucket, log, lengths, listed)
+		segments, losses, err := checkLog(ctx, bucket, log, lengths, registered.lengths[log], listed)
 		mutex.Lock()
 		defer mutex.Unlock()
 		delete(unlisted, log)
@@ -131,13 +139,14 @@ func orderSegments(listed []segment) (ordered []segment, orphanIndexes []int) {
 	return ordered, orphanIndexes
 }
 
-// findLostTail takes the result of orderSegments, and lengths that were listed earlier.
-func findLostTail(log logID, lengths map[logID]uint64, segments []segment) []loss {
+// findLostTail takes the result of orderSegments, and lengths and a registeredLength that were read earlier.
+func findLostTail(log logID, lengths map[logID]uint64, registeredLength uint64, segments []segment) []loss {
 	var listedLength uint64
 	if len(segments) > 0 {
 		listedLength = segments[len(segments)-1].lastSequence + 1
 	}
 	markedLength, hasMarker := lengths[log]
+	markedLength = max(markedLength, registeredLength)
 	if markedLength > listedLength {
 		return []loss{makeSegmentLoss(log, markedLength-1, makeFilter(keys.DatabasesSpan))}
 	} else if hasMarker || listedLength == 0 || listedLength > maxSequence {
@@ -153,9 +162,10 @@ func makeSegmentLoss(log logID, lastSequence uint64, filter keyFilter) loss {
 }
 
 // checkLog returns the current segments of a log, and those that it lacks.
-func checkLog(ctx context.Context, bucket Bucket, log logID, lengths map[logID]uint64, listed []segment) (_ []segment, losses []loss, err error) {
+func checkLog(ctx context.Context, bucket Bucket, log logID, lengths map[logID]uint64, registeredLength uint64, listed []segment) (_ []segment, losses []loss, err error) {
 	segments, orphanIndexes := orderSegments(listed)
-	if len(orphanIndexes) == 0 && findLostTail(log, lengths, segments) == nil {
+	_, hasMarker := lengths[log]
+	if (hasMarker || len(segments) > 0) && len(orphanIndexes) == 0 && findLostTail(log, lengths, registeredLength, segments) == nil {
 		return segments, nil, nil
 	}
 	// A listing can miss both an object and its concurrent replacement. The next one has the replacement.
@@ -163,11 +173,14 @@ func checkLog(ctx context.Context, bucket Bucket, log logID, lengths map[logID]u
 		return nil, nil, err
 	} else if listed, err = listLog(ctx, bucket, log); err != nil {
 		return nil, nil, err
+	} else if len(listed) == 0 && len(lengths) == 0 {
+		losses, err = checkAbsentLog(ctx, bucket, log)
+		return nil, losses, err
 	} else if len(listed) == 0 {
-		return nil, findLostTail(log, lengths, nil), nil
+		return nil, findLostTail(log, lengths, registeredLength, nil), nil
 	}
 	segments, orphanIndexes = orderSegments(append(segments, listed...))
-	losses = findLostTail(log, lengths, segments)
+	losses = findLostTail(log, lengths, registeredLength, segments)
 	for _, index := range orphanIndexes {
 		orphan, filter := openedSegment{segment: segments[index], bucket: bucket}, makeFilter(keys.DatabasesSpan)
 		if err := orphan.loadFooter(ctx); err == nil {
@@ -178,4 +191,16 @@ func checkLog(ctx context.Context, bucket Bucket, log logID, lengths map[logID]u
 		losses = append(losses, makeSegmentLoss(log, orphan.firstSequence-1, filter))
 	}
 	return segments, losses, nil
+}
+
+// checkAbsentLog reads the registry again, since a log leaves it before its deletion.
+func checkAbsentLog(ctx context.Context, bucket Bucket, log logID) ([]loss, error) {
+	registered, err := loadRegistry(ctx, bucket)
+	if err != nil {
+		return nil, err
+	} else if _, isRegistered := registered.lengths[log]; !isRegistered {
+		return nil, nil
+	}
+	description := fmt.Sprintf("the manifest log %s* is missing", log.makeSegmentPrefix())
+	return []loss{{gapID: makeGapID(log, maxSequence), description: description, filter: makeFilter(keys.DatabasesSpan)}}, nil
 }

@@ -8,6 +8,7 @@
 //
 //	manifests/SHARD/LOG.LAST.FIRST.TIME.CHECKPOINTS.FILTER   a segment
 //	manifest-logs/LOG.LENGTH                                 a length marker, which shows the loss of the newest segments
+//	manifest-registry/GENERATION.DIGEST                      the names and lengths of all logs, which show the loss of a whole log
 package manifest
 
 import (
@@ -17,7 +18,7 @@ import (
 )
 
 const (
-	segmentPrefix, markerPrefix = "manifests/", "manifest-logs/"
+	segmentPrefix, markerPrefix, registryPrefix = "manifests/", "manifest-logs/", "manifest-registry/"
 	// ShardCount is the number of prefixes that are listed concurrently, and that expire separately.
 	ShardCount = 64
 	// maxConcurrentRequestCount bounds the requests of one call.
@@ -45,6 +46,7 @@ type Checkpoint struct {
 	// WindowStart is a time in Unix microseconds. The segment repeats every older record that is still needed.
 	WindowStart int64 `json:"window_start"`
 	// RepairedGapIDs are the gaps that were known before the databases were read, and that therefore hide nothing in Spans.
+	// They include those of LogListing.ListDeletionGapIDs.
 	RepairedGapIDs []string `json:"repaired_gap_ids,omitempty"`
 }
 

@@ -193,7 +193,7 @@ func TestConcurrentAppendsShareSegments(t *testing.T) {
 			appends.Go(func() { assert.NoError(t, writer.AppendBatch(t.Context(), testStoreID, makeBatch(name))) })
 		}
 		appends.Wait()
-		require.LessOrEqual(t, len(bucket.objects), 3)
+		require.LessOrEqual(t, len(bucket.objects), 4, "two segments, the marker and the registry")
 		values, _ := bucket.readSpan(t, keys.DatabasesSpan)
 		require.Equal(t, names, values)
 	})
@@ -212,15 +212,25 @@ func TestLogIsDeletedOnlyAfterLaterCheckpointsOfItsKeys(t *testing.T) {
 		require.Empty(t, gaps)
 		require.Equal(t, expected, values)
 	}
+	listGapIDs := func() []string {
+		logs, err := ListLogs(t.Context(), bucket)
+		require.NoError(t, err)
+		return logs.ListDeletionGapIDs(testLogPeriod)
+	}
 	bucket.writeCheckpoint(t, fullCheckpoint)
-	appendEachName(t, bucket.newWriter(), []string{"blog", "shop", "wiki"})
+	writer := bucket.newWriter()
+	appendEachName(t, writer, []string{"blog", "wiki"})
+	outdatedGapIDs := listGapIDs()
+	appendEachName(t, writer, []string{"shop"})
 	bucket.now.Store(10 * testLogPeriod)
-	bucket.writeCheckpoint(t, Checkpoint{Spans: keys.DatabasesSpan.Subtract([]keys.Span{makeNameSpan("shop")}), WindowStart: testLogPeriod})
-	bucket.writeCheckpoint(t, Checkpoint{Spans: []keys.Span{makeNameSpan("shop")}, WindowStart: testLogPeriod - 1})
+	gapIDs, shopSpans := listGapIDs(), []keys.Span{makeNameSpan("shop")}
+	bucket.writeCheckpoint(t, Checkpoint{Spans: keys.DatabasesSpan.Subtract(shopSpans), WindowStart: testLogPeriod, RepairedGapIDs: gapIDs})
+	bucket.writeCheckpoint(t, Checkpoint{Spans: shopSpans, WindowStart: testLogPeriod - 1, RepairedGapIDs: gapIDs})
+	bucket.writeCheckpoint(t, Checkpoint{Spans: shopSpans, WindowStart: testLogPeriod, RepairedGapIDs: outdatedGapIDs})
 	require.NoError(t, deleteLogs())
 	requireValues("blog", "shop", "wiki")
 
-	bucket.writeCheckpoint(t, Checkpoint{Spans: []keys.Span{makeNameSpan("shop")}, WindowStart: testLogPeriod}, "shop")
+	bucket.writeCheckpoint(t, Checkpoint{Spans: shopSpans, WindowStart: testLogPeriod, RepairedGapIDs: gapIDs}, "shop")
 	// Each change of a key fails once, after it has taken effect.
 	var failedKeys sync.Map
 	bucket.afterChange = func(key string) error {
@@ -234,5 +244,5 @@ func TestLogIsDeletedOnlyAfterLaterCheckpointsOfItsKeys(t *testing.T) {
 		require.Empty(t, gaps)
 	}
 	requireValues("shop")
-	require.Equal(t, 3, bucket.openReader(t, keys.DatabasesSpan).LogCount)
+	require.Equal(t, 4, bucket.openReader(t, keys.DatabasesSpan).LogCount)
 }

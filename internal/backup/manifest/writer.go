@@ -24,6 +24,8 @@ type WriterConfig struct {
 	GenerateNonce func() uint64
 	// ScheduleLog returns the time until which a new log takes records, and the Checkpoint.WindowStart from which it is obsolete.
 	ScheduleLog func() (rotationTime, expiryTime int64)
+	// MayCreateRegistry reports whether every process that deletes logs maintains the registry. An existing registry proves that too.
+	MayCreateRegistry func() bool
 }
 
 // Writer appends to one log at a time. It is safe for concurrent use, and can stop at any point.
@@ -48,6 +50,8 @@ type openLog struct {
 	id           logID
 	rotationTime int64
 	filter       keyFilter
+	// isRegistered is set once the registry is known to have the log.
+	isRegistered bool
 	// The writes of the sequence numbers in [durableCount, attemptCount) have failed, but may have taken effect. The next segment replaces them.
 	durableCount, attemptCount uint64
 	// unmerged are the segments after the last final one. The first mergedCount of them result from a merge.
@@ -140,6 +144,12 @@ func (w *Writer) appendSegment(ctx context.Context, log *openLog, batch Batch) e
 			return err
 		}
 	}
+	mayCreateRegistry := w.config.MayCreateRegistry()
+	if !log.isRegistered && (log.attemptCount == 0 || mayCreateRegistry) {
+		if err := registerLog(ctx, bucket, log.id, mayCreateRegistry); err != nil {
+			return err
+		}
+	}
 	written, err := w.writeSegment(ctx, log, log.durableCount, log.attemptCount, batch)
 	if err == nil {
 		err = bucket.WriteObject(ctx, log.id.makeMarkerKey(log.attemptCount+1), nil)
@@ -150,7 +160,7 @@ func (w *Writer) appendSegment(ctx context.Context, log *openLog, batch Batch) e
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	log.attemptCount++
+	log.attemptCount, log.isRegistered = log.attemptCount+1, log.isRegistered || mayCreateRegistry
 	if err == nil {
 		log.durableCount, log.unmerged = log.attemptCount, append(log.unmerged, written)
 	}
