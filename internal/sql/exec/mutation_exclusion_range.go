@@ -97,6 +97,8 @@ func (q *ConflictQuery) findNeighborOverlap(cursor *Cursor, key []types.Datum) (
 			break
 		}
 		switch values := types.CloneValues(row[:q.keyCount]); {
+		case values[q.rangePosition].IsNull():
+			// An insert with a duplicate primary key hides the row of this entry, until the key's check fails the statement.
 		case row[q.keyCount].GetBool():
 			predecessor = values
 		case stored == nil && q.compareColumn(q.rangePosition, values, key) == 0:

@@ -134,6 +134,8 @@ func (s *Search) intersect(n *mergeNode, windows []Window) (Window, error) {
 	}
 	result := windows[order[0]]
 	result.IsExact = result.IsExact && n.query.isExact && len(n.args) == len(n.query.args)
+	// The loop drops an operand by setting it to nil, because order has the indexes of the others.
+	defer func() { n.args = slices.DeleteFunc(n.args, func(arg *mergeNode) bool { return arg == nil }) }()
 	for _, index := range order[1:] {
 		other, list := windows[index], n.args[index].list
 		isProbed := list != nil && list.isProbed
@@ -166,7 +168,6 @@ func (s *Search) intersect(n *mergeNode, windows []Window) (Window, error) {
 		}
 		result.Positions, result.IsExact = append(kept, uncovered...), result.IsExact && other.IsExact && len(uncovered) == 0
 	}
-	n.args = slices.DeleteFunc(n.args, func(arg *mergeNode) bool { return arg == nil })
 	return result, nil
 }
 

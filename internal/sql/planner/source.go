@@ -102,7 +102,10 @@ func (p *planner) planSetOperation(source *plan.Source, r request) path {
 	operation := &plan.SetOperation{Operator: source.SetOperator, All: source.All, Columns: source.Columns,
 		Types: plan.ListTypes(p.NewColumnExprs(source.Columns)), Iteration: source.Iteration}
 	result := path{node: operation, isOrdered: len(r.order) == 0}
-	remaining, pushed := plan.Partition(r.filters, func(filter *plan.Expr) bool { return source.Iteration != 0 || filter.IsVolatile() })
+	// A filter can tell equal values apart, so below EXCEPT it could drop a right row and keep the left one that this removes.
+	remaining, pushed := plan.Partition(r.filters, func(filter *plan.Expr) bool {
+		return source.Iteration != 0 || source.SetOperator == plan.Except || filter.IsVolatile()
+	})
 	for i, query := range source.Operands {
 		isRestarted := r.isRestarted || i == 1 && source.Iteration != 0
 		operand := p.planQuery(query, source.Columns, request{filters: pushed, isRestarted: isRestarted})
