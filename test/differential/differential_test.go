@@ -141,6 +141,25 @@ func TestGeneratedStatements(t *testing.T) {
 	}
 }
 
+func TestVolatileWrites(t *testing.T) {
+	const writeCount = 25
+	createDatabases := startFactory(t)
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
+			t.Parallel()
+			c, generator := newComparison(t, createDatabases), NewGenerator(seed)
+			statements := generator.GenerateVolatileSchema()
+			for range writeCount {
+				statements = append(statements, generator.GenerateVolatileWrite()...)
+			}
+			for _, statement := range statements {
+				outcome := c.compare(statement)
+				require.Empty(t, outcome.Code, "%s\n%s", statement, outcome.Message)
+			}
+		})
+	}
+}
+
 func TestBuiltinCalls(t *testing.T) {
 	c := newComparison(t, startFactory(t))
 	c.compare(Statement{Text: "SET TIME ZONE 'America/New_York'"})
