@@ -136,6 +136,17 @@ func TestContendedUpdatesKeepTheirRoles(t *testing.T) {
 	require.Equal(t, fmt.Sprint(2*3*2*updateCount), sqltest.Connect(t, ownerURL).Run("SELECT likes FROM note WHERE id = 1"))
 }
 
+// The probe of a join takes a round trip of its own for the outer rows, on which it evaluates the inner keys.
+func TestProbeReadsNoHiddenJoinKey(t *testing.T) {
+	connection := connectToTickets(t, sqltest.StartNode(t), "helpdesk", formatTicketRows("closed", "open"))
+	connection.Run(`CREATE ROLE member ROLE current_user; GRANT SELECT ON users, tickets TO member;
+		ALTER TABLE users ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON users USING (name = current_user)`)
+	const query = "SELECT count(*) FROM users u LEFT JOIN tickets t ON t.user_id = length(u.country) WHERE u.id BETWEEN 7 AND 7"
+	require.Contains(t, explainAnalyze(t, connection, query), "Probe Round Trips: 3]")
+	connection.Run("SET ROLE member")
+	require.Contains(t, explainAnalyze(t, connection, query), "Probe Round Trips: 1]")
+}
+
 // PostgreSQL 17.10 evaluates the condition first, and so shows the hidden value in its error.
 func TestConflictConditionSeesNoHiddenRow(t *testing.T) {
 	ownerURL, _ := startProtectedDatabase(t)

@@ -15,5 +15,5 @@ only immutable expressions are evaluated ahead. Their input is read at one savep
 
 **Cost.** In such a statement, a lock or a lookup above an expression that is not immutable takes one round trip per row, and storage does not test a filter on a stable value.
 
-**Tests.** `TestSQL/dml/stateful_calls`, `sql/volatile_filter_runs_before_writes`, `sql/lookahead_runs_volatile_filter_early`, `sql/merge_source_misses_earlier_inserts`
+**Tests.** `TestSQL/dml/stateful_calls`, `TestVolatileWrites`, `sql/volatile_filter_runs_before_writes`, `sql/lookahead_runs_volatile_filter_early`, `sql/merge_source_misses_earlier_inserts`
 and `roles/insert_default_reads_setting_of_last_row`.

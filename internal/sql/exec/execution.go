@@ -310,6 +310,8 @@ type dependencyTracker struct {
 	columns   []plan.ColumnID
 	values    []types.Datum
 	isValid   bool
+	// settings is nil unless the result also depends on run-time parameters that the statement can change.
+	settings *settingsTracker
 }
 
 func (e *execution) newDependencyTracker(columns []plan.ColumnID) *dependencyTracker {
@@ -323,7 +325,7 @@ func (t *dependencyTracker) refresh() bool {
 	for i := 0; t.isValid && i < len(t.columns); i++ {
 		t.isValid = types.AreIdentical(t.values[i], t.execution.registers[t.columns[i]])
 	}
-	if t.isValid {
+	if hasChanged := t.settings.refresh(); t.isValid && !hasChanged {
 		return false
 	}
 	t.execution.loadRegisters(t.values, t.columns)

@@ -64,6 +64,7 @@ func (e *execution) buildHashLookup(node *plan.HashLookup) operator {
 	input := e.newHashedInput(node.Input, node.Columns, node.Keys, node.Probes)
 	input.skipsDuplicates = node.SkipsDuplicates
 	o := &hashLookup{hashedInput: input, dependencies: e.newDependencyTracker(node.Dependencies)}
+	o.dependencies.settings = e.newSettingsTracker(&plan.HashLookup{Input: node.Input, Keys: node.Keys})
 	if node.IsFirstItem {
 		o.rescanned = node.Input
 	}

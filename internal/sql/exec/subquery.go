@@ -36,6 +36,9 @@ func (e *execution) compileSubquery(expr *plan.Expr) evaluator {
 		columns: subquery.Query.ListTargetColumns(), dependencies: e.newDependencyTracker(subquery.Dependencies),
 		isVolatile: subquery.IsVolatile() && !subquery.HasStartDependency || subquery.RepeatsStableCalls}
 	e.skipsCaching = skipsCaching
+	if len(subquery.Dependencies) > 0 {
+		runner.dependencies.settings = e.newSettingsTracker(subquery.Plan)
+	}
 	var evaluate evaluator
 	switch subquery.Kind {
 	case plan.SubqueryScalar:

@@ -318,6 +318,12 @@ func (j *joinPlanner) measureJoin(outer partialJoin, inner path) path {
 		scan.IsPointLookup() && (len(listSampledFilters(scan)) == 0 || !stopsEarly(outer.path, j.request)) {
 		return inner
 	}
+	// The probe computes keys from outer rows that the policies may hide, which its duration and the chosen plan would reveal.
+	if slices.ContainsFunc(j.items, func(item *joinItem) bool {
+		return len(item.source.SecurityConditions) > 0 && item.outputs.Intersects(outer.outputs)
+	}) {
+		return inner
+	}
 	measurement, isKnown := j.requestProbe(plan.ProbeJoin, scan, outerScan)
 	if !isKnown || inner.estimate.matchCount == 0 {
 		return inner

@@ -32,6 +32,8 @@ type planner struct {
 	guardedSources map[*plan.Source]bool
 	// guardedTargets has the targets of the UPDATE and DELETE statements that have such a table.
 	guardedTargets map[*plan.Source]bool
+	// hasSecurityLevels is set once the planning of a barrier view or of a table with policies has started.
+	hasSecurityLevels bool
 	// unusedColumns are the columns of volatile subqueries in FROM that their consumer does not read.
 	unusedColumns plan.ColumnSet
 }
@@ -587,7 +589,7 @@ func (q *queryPlanner) addLocks() {
 		if source.Lock.Strength == plan.LockNone {
 			return
 		}
-		if scan := q.findLockableScan(); scan != nil && scan.KeyColumn == source.KeyColumn && source.Lock.Strength != plan.LockKeyShare {
+		if scan := q.findLockableScan(source.Lock); scan != nil && scan.KeyColumn == source.KeyColumn && source.Lock.Strength != plan.LockKeyShare {
 			scan.Lock = source.Lock
 			if skipsWrittenRows {
 				q.node = &plan.LockRows{Input: q.node, KeyColumn: source.KeyColumn, SkipsWrittenRows: true}
@@ -641,7 +643,7 @@ func markLockCandidates(node plan.Node, source *plan.Source) {
 	}
 }
 
-func (q *queryPlanner) findLockableScan() *plan.Scan {
+func (q *queryPlanner) findLockableScan(lock plan.RowLock) *plan.Scan {
 	for node := q.node; ; {
 		switch n := node.(type) {
 		case *plan.Project:
@@ -657,7 +659,8 @@ func (q *queryPlanner) findLockableScan() *plan.Scan {
 			}
 			node = n.Input
 		case *plan.Scan:
-			if n.Filter == nil || n.CanReleaseRejectedRow() {
+			// A conflict on a row that the filter rejects must neither reveal a hidden row nor fail NOWAIT.
+			if n.Filter == nil || n.CanReleaseRejectedRow() && !q.hasSecurityLevels && lock.Wait != plan.WaitError {
 				return n
 			}
 			return nil

@@ -13,6 +13,7 @@ func (p *planner) planSource(source *plan.Source, r request) path {
 	if !source.IsSecurityBarrier && len(source.SecurityConditions) == 0 {
 		return p.planSourceRows(source, r)
 	}
+	p.hasSecurityLevels = true
 	var levels [][]*plan.Expr
 	if source.IsSecurityBarrier {
 		levels = append(levels, nil)

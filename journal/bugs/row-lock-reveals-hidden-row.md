@@ -1,0 +1,15 @@
+# A row lock revealed a hidden row
+
+**Found by** an independent tester (a model) of roles and policies.
+
+**How it showed.** While another session held a row that a policy hides, a role's `FOR UPDATE NOWAIT` on its key got `55P03`, and its `UPDATE` waited.
+
+**Cause.** A lookup by key locked its row in storage, before the query node applied the filter.
+
+**Fix.** Under a policy, a barrier view or `NOWAIT`, a lookup with a filter locks only the row that has passed it.
+
+**Remaining.** The read lock of a block waits for an uncommitted write that may change its result, also of a hidden row. Serializability needs that wait, and docs/roles.md lists it.
+
+**Cost.** One more round trip for such a statement, and a restart if the row changes between the two.
+
+**Tests.** `TestSQL/access/hidden_row_locks` and `roles/row_lock_reveals_hidden_row`.
