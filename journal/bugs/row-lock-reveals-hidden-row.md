@@ -10,6 +10,7 @@
 
 **Remaining.** The read lock of a block waits for an uncommitted write that may change its result, also of a hidden row. Serializability needs that wait, and docs/roles.md lists it.
 
-**Cost.** One more round trip for such a statement, and a restart if the row changes between the two.
+**Cost.** One more round trip for such a statement, and a restart if the row changes between the two. In one 4 s run of 16 clients on one row under a policy, autocommit
+updates fell from 7,555 to 2,977, and blocks with one update from 3,003 to 2,728, without an error.
 
 **Tests.** `TestSQL/access/hidden_row_locks` and `roles/row_lock_reveals_hidden_row`.
