@@ -20,6 +20,8 @@ const (
 	CompactChangeVersion Version = 5
 	// ManifestRegistryVersion adds the registry of manifest logs to the backup.
 	ManifestRegistryVersion Version = 6
+	// RecoveryFenceVersion records a recovery's lost nodes in the backup store, and adds uncommitted and corrupt sources to its plan.
+	RecoveryFenceVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )
