@@ -43,11 +43,28 @@ func (s *gatedSender) Send(ctx context.Context, clusterKey, request []byte) ([]b
 
 func (s *gatedSender) openGate() { s.openingOnce.Do(func() { close(s.gate) }) }
 
+// gatedTaskRunner holds back the server's resolutions until gate opens. The search at the start of a leadership needs no timer to find them.
+type gatedTaskRunner struct {
+	concurrency.TaskRunner
+	gate chan struct{}
+}
+
+func (r *gatedTaskRunner) StartTask(ctx context.Context, databasePrefix []byte, task message.Task, done func(error)) {
+	go func() {
+		if task.Kind == message.TaskResolve {
+			<-r.gate
+		}
+		r.TaskRunner.StartTask(ctx, databasePrefix, task, done)
+	}()
+}
+
 // openGatedDatabase returns one database through the cluster, and through a gate. No lease or task timer expires.
 func openGatedDatabase(t *testing.T, gatedType message.Type) (cluster *storagetest.Cluster, direct, gated kv.Database, sender *gatedSender) {
-	cluster = storagetest.NewClusterWithConfig(t, concurrency.Config{Clock: storagetest.SlowClock, HistoryRetention: time.Microsecond})
+	tasks := &gatedTaskRunner{gate: make(chan struct{})}
+	cluster = storagetest.NewClusterWithConfig(t, concurrency.Config{Clock: storagetest.SlowClock, HistoryRetention: time.Microsecond, Client: tasks})
+	tasks.TaskRunner = cluster.Client
 	direct = cluster.AddDatabase("test")
-	sender = &gatedSender{Sender: cluster, gatedType: gatedType, arrived: make(chan struct{}), gate: make(chan struct{})}
+	sender = &gatedSender{Sender: cluster, gatedType: gatedType, arrived: make(chan struct{}), gate: tasks.gate}
 	t.Cleanup(sender.openGate)
 	gated, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
 	require.NoError(t, err)

@@ -1,15 +1,22 @@
 package sql_test
 
 import (
+	"context"
 	"io"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
 // forEachLayout runs test with two connections to a database of one range, and to one with a range per index.
@@ -129,9 +136,45 @@ func TestRowLocksConflictAsInPostgreSQL(t *testing.T) {
 	requireConflicts(t, statements, []string{"...X", "..XX", ".XXX", "XXXX"})
 }
 
+// runningClock omits the stalls of the process, during which no heartbeat could extend a lease. It must be read more often than maxClockStep.
+type runningClock struct {
+	clock.Clock
+	mutex         sync.Mutex
+	lastRead, now time.Duration
+}
+
+const maxClockStep = 100 * time.Millisecond
+
+func (c *runningClock) Now() time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	previous := c.lastRead
+	c.lastRead = c.Clock.Now()
+	c.now += min(c.lastRead-previous, maxClockStep)
+	return c.now
+}
+
+// startStatementWithTimeout is startStatement with a cancellation once source has advanced by timeout.
+func startStatementWithTimeout(t *testing.T, connection *sqltest.Connection, text string, source clock.Clock, timeout time.Duration) (finish func() string) {
+	deadline, ticker := source.Now()+timeout, time.NewTicker(maxClockStep/4)
+	var watcher sync.WaitGroup
+	t.Cleanup(watcher.Wait)
+	watcher.Go(func() {
+		defer ticker.Stop()
+		for source.Now() < deadline && t.Context().Err() == nil {
+			<-ticker.C
+		}
+		if t.Context().Err() == nil {
+			assert.NoError(t, connection.CancelRequest(context.Background()))
+		}
+	})
+	return startStatement(t, connection, text)
+}
+
 func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 	const upsert = "INSERT INTO member VALUES (2, 0, 'ann') ON CONFLICT (name) DO UPDATE SET seen = member.seen + 1"
-	node := sqltest.StartNode(t)
+	storageClock := &runningClock{Clock: clock.System, lastRead: clock.System.Now(), now: clock.System.Now()}
+	node := sqltest.StartNodeWithOptions(t, storagetest.NewClusterWithClock(t, storageClock), sql.Options{}, pgwire.Options{})
 	testCases := []struct{ held, requested, expected string }{
 		{"SELECT 1 FROM member WHERE id = 9 FOR UPDATE", "INSERT INTO member VALUES (9)", "55P03"},
 		{"UPDATE member SET seen = 1 WHERE id = 1 AND seen = 5", "UPDATE member SET seen = 2 WHERE id = 1", ""},
@@ -184,8 +227,7 @@ func TestWaitThatPostgreSQLLacksEnds(t *testing.T) {
 			block.Run("CREATE TABLE badge (member_id int REFERENCES member)")
 		}
 		block.Run("BEGIN; " + testCase.held)
-		other.Run("SET statement_timeout = '8s'")
-		finishers = append(finishers, startStatement(t, other, testCase.requested))
+		finishers = append(finishers, startStatementWithTimeout(t, other, testCase.requested, storageClock, 8*time.Second))
 	}
 	for index, testCase := range testCases {
 		assert.Equal(t, testCase.expected, finishers[index](), "%s behind %s", testCase.requested, testCase.held)
