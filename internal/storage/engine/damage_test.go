@@ -108,6 +108,28 @@ func TestCorruptPropertiesCauseNoBusyLoop(t *testing.T) {
 	})
 }
 
+func TestReclamationEndsBehindAFailingCompaction(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		engine := openCorruptEngine(t, makeRowKey(0), func(*sstable.Layout) uint64 { return 10 })
+		defer engine.Close()
+		require.NoError(t, engine.DB.DeleteRange(makeRowKey(1), makeRowKey(testRowCount), pebble.NoSync))
+		// Each of these tables adds a sublevel, so Pebble prefers their compaction to any manual one.
+		for range engine.options.L0CompactionThreshold {
+			require.NoError(t, engine.DB.Set(makeRowKey(0), nil, pebble.NoSync))
+			require.NoError(t, engine.Flush())
+		}
+		time.Sleep(corruptionPause / 2)
+		_, isFound, err := engine.findReclaimablePiece(nil)
+		require.NoError(t, err)
+		require.True(t, isFound)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*corruptionPause)
+		defer cancel()
+		require.NoError(t, engine.ReclaimSpace(ctx))
+		require.NoError(t, ctx.Err())
+		time.Sleep(corruptionPause / 2)
+	})
+}
+
 func TestDamagedLocalKeysAreNotRepairable(t *testing.T) {
 	engine := openCorruptEngine(t, []byte("bnode"), func(*sstable.Layout) uint64 { return 10 })
 	defer engine.Close()

@@ -7,6 +7,7 @@ package engine
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -92,6 +93,8 @@ type Engine struct {
 	// reclaimMutex is only acquired with TryLock. It guards flushCount, which is that of the last ReclaimSpaceIfQuiet.
 	reclaimMutex sync.Mutex
 	flushCount   int64
+	// cancelReclaim ends the last compactPiecesLocked. A failing automatic compaction would precede its compaction until the repair.
+	cancelReclaim atomic.Pointer[context.CancelFunc]
 }
 
 // Open opens or creates the engine, and locks its directory. It refuses a format version that it does not know, and
@@ -128,6 +131,9 @@ func Open(options Options) (*Engine, error) {
 		}
 		if scheduler.pause() {
 			engine.failure.suspects.hasUnnamed.Store(true)
+		}
+		if cancel := engine.cancelReclaim.Load(); cancel != nil {
+			(*cancel)()
 		}
 		// A compaction reports under Pebble's mutex. The collection of statistics holds none, and would retry at once.
 		if _, isCompaction := compactionErrors.LoadAndDelete(err); !isCompaction {

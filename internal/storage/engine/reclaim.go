@@ -146,6 +146,9 @@ func (e *Engine) ReclaimSpace(ctx context.Context) error {
 }
 
 func (e *Engine) compactPiecesLocked(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	e.cancelReclaim.Store(&cancel)
 	var startKey []byte
 	var pause time.Duration
 	for deadline := time.Now().Add(maxReclaimDuration); time.Now().Before(deadline); {
