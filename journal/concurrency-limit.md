@@ -1,5 +1,7 @@
 # One concurrency limit, and proportional update locks
 
+The comparison of committed blocks has since [returned for new classes](bugs/new-classes-start-under-a-high-limit.md). The measurements below precede that.
+
 ## Problem
 
 The lock table had two learning rules, and both were all or nothing. A class of blocks ran one at a time after any pair of its blocks could have deadlocked, for up to 8,192 blocks.

@@ -22,6 +22,8 @@ const (
 	ManifestRegistryVersion Version = 6
 	// RecoveryFenceVersion records a recovery's lost nodes in the backup store, and adds uncommitted and corrupt sources to its plan.
 	RecoveryFenceVersion Version = 6
+	// SerialAdmissionVersion adds message.ShapeStatistics.SerialBlockCount to a stored lock table.
+	SerialAdmissionVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -41,6 +41,8 @@ type ShapeStatistics struct {
 	BlindCommitCount int
 	// SafeCommitCount counts all commits. It is -1 once the class has been in a deadlock that has failed a block.
 	SafeCommitCount int
+	// SerialBlockCount is the number of blocks that the class must still run one at a time. It is zero before clusterconfig.SerialAdmissionVersion.
+	SerialBlockCount int
 }
 
 func codeShapeStatistics(c *coder, shape *ShapeStatistics) {
@@ -50,6 +52,7 @@ func codeShapeStatistics(c *coder, shape *ShapeStatistics) {
 	// Release 808e25a9 stores other fields under the tags 4, 5, 7, 8 and 9.
 	codeInteger(c, 6, &shape.BlindCommitCount)
 	codeInteger(c, 10, &shape.SafeCommitCount)
+	codeInteger(c, 11, &shape.SerialBlockCount)
 }
 
 // Prediction holds while RemainingCount is positive. Each execution lowers that, and each confirmation raises it.

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/locktable"
@@ -261,7 +262,8 @@ func (t *tenant) storeLocks(rangeLeader *leader) (isProposed bool) {
 	rangeLeader.mutex.Lock()
 	defer rangeLeader.mutex.Unlock()
 	home.locksStoredAt = rangeLeader.issueVersionLocked()
-	stored := message.Response{Details: &message.Details{LockOwners: owners, LockStatistics: t.locks.ExportStatistics()}}
+	statistics := t.locks.ExportStatistics(rangeLeader.server.config.Settings.IsActive(clusterconfig.SerialAdmissionVersion))
+	stored := message.Response{Details: &message.Details{LockOwners: owners, LockStatistics: statistics}}
 	if now < t.lockRecovery.endsAt {
 		stored.Status = message.StatusLocksLost
 	}

@@ -32,6 +32,8 @@ type limiter struct {
 	message.ConcurrencyLimit
 	// holders have a slot each. They exceed the limit only after a decrease.
 	holders []*Owner
+	// serialHolder has the serial slot, which the limit does not count, or is nil.
+	serialHolder *Owner
 	// decreaseSerial is the table's serial at the last decrease.
 	decreaseSerial uint64
 	// nextReclaimAt limits reclaimSlots to one pass per TickInterval.
@@ -68,7 +70,12 @@ func (t *Table) admit(owner *Owner, now time.Duration) Outcome {
 // tryAdmit reports false if owner needs a slot and none is free. No slot is free while a settled request awaits one.
 func (t *Table) tryAdmit(owner *Owner, now time.Duration) bool {
 	class := owner.locker.Class
-	if t.statistics.needsAdmission(class) && (t.limiter.DecreaseCount == 0 || t.statistics.get(class).SafeCommitCount < minSafeCommitCount) {
+	if t.statistics.needsSerialSlot(class) {
+		if t.limiter.serialHolder != nil {
+			return false
+		}
+		t.limiter.serialHolder = owner
+	} else if t.statistics.needsAdmission(class) && (t.limiter.DecreaseCount == 0 || t.statistics.get(class).SafeCommitCount < minSafeCommitCount) {
 		if len(t.limiter.holders) >= t.limiter.getLimit() {
 			return false
 		}
@@ -97,14 +104,16 @@ func (t *Table) reclaimSlots(now time.Duration) {
 	if l.DecreaseCount > 1 {
 		weight = steadyReclaimWeight
 	}
-	for _, holder := range slices.Clone(l.holders) {
-		if now-holder.activeAt < admissionTimeout && now-holder.admittedAt < maxAdmissionDuration {
+	for _, holder := range append(slices.Clone(l.holders), l.serialHolder) {
+		if holder == nil || now-holder.activeAt < admissionTimeout && now-holder.admittedAt < maxAdmissionDuration {
 			continue
 		} else if !holder.hasWrites && holder.request == nil && now-holder.busyAt >= readerTimeout {
 			t.statistics.recordIdleReader(holder)
 		}
 		// A lock wait is a sign of too much concurrency.
-		if holder.request == nil {
+		if holder.request == nil && holder == l.serialHolder {
+			t.statistics.countSerialBlocks(holder, slowStartReclaimWeight)
+		} else if holder.request == nil {
 			l.addCredit(weight)
 		}
 		t.releaseSlot(holder)
@@ -113,22 +122,40 @@ func (t *Table) reclaimSlots(now time.Duration) {
 
 // releaseSlot does nothing if owner has none.
 func (t *Table) releaseSlot(owner *Owner) {
-	if !owner.holdsSlot {
+	l := &t.limiter
+	switch {
+	case owner == l.serialHolder:
+		l.serialHolder = nil
+		// The blocks of a single client are no sample of concurrent ones.
+		if owner.hasQueued {
+			t.statistics.countSerialBlocks(owner, 1)
+		}
+	case owner.holdsSlot:
+		otherCount := len(l.holders) - 1
+		l.OverlapCount += otherCount
+		// A limit far above the concurrency in use has not been tested.
+		if owner.hasQueued || l.getLimit() < 2*otherCount {
+			l.addCredit(1)
+		}
+		l.holders, owner.holdsSlot = deleteElement(l.holders, owner), false
+	default:
 		return
 	}
-	l := &t.limiter
-	otherCount := len(l.holders) - 1
-	l.OverlapCount += otherCount
-	// A limit far above the concurrency in use has not been tested.
-	if owner.hasQueued || l.getLimit() < 2*otherCount {
-		l.addCredit(1)
-	}
-	l.holders, owner.holdsSlot = deleteElement(l.holders, owner), false
-	freeCount := l.getLimit() - len(l.holders)
-	for index := 0; index < len(t.waiters) && freeCount > 0; index++ {
-		if waiter := t.waiters[index]; waiter.IsAwaitingAdmission() {
-			t.unsettled = append(t.unsettled, waiter)
-			freeCount--
+	t.unsettleAdmissions()
+}
+
+// unsettleAdmissions selects the first waiter of each free slot.
+func (t *Table) unsettleAdmissions() {
+	freeCount, isSerialSlotFree := t.limiter.getLimit()-len(t.limiter.holders), t.limiter.serialHolder == nil
+	for _, waiter := range t.waiters {
+		switch {
+		case !waiter.IsAwaitingAdmission():
+		case t.statistics.needsSerialSlot(waiter.locker.Class):
+			if isSerialSlotFree {
+				t.unsettled, isSerialSlotFree = append(t.unsettled, waiter), false
+			}
+		case freeCount > 0:
+			t.unsettled, freeCount = append(t.unsettled, waiter), freeCount-1
 		}
 	}
 }

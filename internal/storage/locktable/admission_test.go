@@ -9,6 +9,15 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
+// newLimiterFixture returns a table in which the classes up to 8 have left the serial slot.
+func newLimiterFixture(t *testing.T) *fixture {
+	f := newFixture(t)
+	for class := range uint32(8) {
+		f.statistics.get(class + 1).SerialBlockCount = 0
+	}
+	return f
+}
+
 // startBlocks starts blockCount blocks that each read and lock a row of their own, and returns those that were admitted.
 // It rolls back the others.
 func startBlocks(f *fixture, blockCount int) (admitted []*transaction) {
@@ -54,7 +63,7 @@ func failPairs(f *fixture, blocks []*transaction) {
 }
 
 func TestLimitGrowsOnlyWithTheConcurrencyInUse(t *testing.T) {
-	f := newFixture(t)
+	f := newLimiterFixture(t)
 	runClosedLoop(f, 1, 1000)
 	require.Equal(t, 1, f.limiter.getLimit())
 	runClosedLoop(f, 8, 1000)
@@ -62,7 +71,7 @@ func TestLimitGrowsOnlyWithTheConcurrencyInUse(t *testing.T) {
 }
 
 func TestSimultaneousFailuresHalveTheLimitOnce(t *testing.T) {
-	f := newFixture(t)
+	f := newLimiterFixture(t)
 	f.limiter.ConcurrencyLimit = message.ConcurrencyLimit{Credit: 31 * steadyBlockCount, DecreaseCount: 2}
 	for _, expected := range []int{16, 8, 4} {
 		failPairs(f, startBlocks(f, 100))
@@ -74,7 +83,7 @@ func TestSimultaneousFailuresHalveTheLimitOnce(t *testing.T) {
 
 func TestFirstFailureLowersTheLimitByItsFrequency(t *testing.T) {
 	for safeCount, expected := range map[int]int{100: 1, 10_000: 7} {
-		f := newFixture(t)
+		f := newLimiterFixture(t)
 		runClosedLoop(f, 8, safeCount)
 		failPairs(f, startBlocks(f, 8))
 		require.Equal(t, expected, f.limiter.getLimit(), "after %d blocks", safeCount)
@@ -82,7 +91,7 @@ func TestFirstFailureLowersTheLimitByItsFrequency(t *testing.T) {
 }
 
 func TestLimitRecoversQuicklyFromASingleFailure(t *testing.T) {
-	f := newFixture(t)
+	f := newLimiterFixture(t)
 	runClosedLoop(f, 8, 100)
 	for _, isRecovered := range []bool{true, false} {
 		failPairs(f, startBlocks(f, 2))
@@ -93,7 +102,7 @@ func TestLimitRecoversQuicklyFromASingleFailure(t *testing.T) {
 
 func TestFailureLimitsOnlyItsOwnAndNewClasses(t *testing.T) {
 	const victimClass, survivorClass, unrelatedClass, newClass = 1, 2, 3, 4
-	f := newFixture(t)
+	f := newLimiterFixture(t)
 	runClosedLoop(f, 8, 100)
 	startBlock := func(class uint32) *transaction {
 		block := f.beginBlock(class)
@@ -104,9 +113,9 @@ func TestFailureLimitsOnlyItsOwnAndNewClasses(t *testing.T) {
 		startBlock(1 + index%unrelatedClass).commit()
 	}
 	failPairs(f, []*transaction{startBlock(survivorClass), startBlock(victimClass)})
-	expected := f.ExportStatistics()
+	expected := f.ExportStatistics(true)
 	f.handOver()
-	require.Equal(t, expected, f.ExportStatistics())
+	require.Equal(t, expected, f.ExportStatistics(true))
 	startBlock(victimClass)
 	for class, outcome := range map[uint32]Outcome{victimClass: Waiting, survivorClass: Waiting, unrelatedClass: Granted, newClass: Waiting} {
 		require.Equal(t, outcome, f.beginBlock(class).lockOwnRow(), "class %d", class)
@@ -114,26 +123,27 @@ func TestFailureLimitsOnlyItsOwnAndNewClasses(t *testing.T) {
 }
 
 func TestHandoverKeepsTheLimitAndItsSlots(t *testing.T) {
-	f := newFixture(t)
+	f := newLimiterFixture(t)
 	runClosedLoop(f, 8, 100)
 	limit := f.limiter.getLimit()
 	startBlocks(f, 3)
-	expected := f.ExportStatistics()
+	expected := f.ExportStatistics(true)
 	f.handOver()
-	require.Equal(t, expected, f.ExportStatistics())
+	require.Equal(t, expected, f.ExportStatistics(true))
 	require.Len(t, startBlocks(f, 100), limit-3)
 }
 
 func TestIdleOrLongBlockLosesItsSlot(t *testing.T) {
 	for _, isActive := range []bool{false, true} {
-		f := newFixture(t)
-		long, next := startBlocks(f, 1)[0], f.beginBlock(8)
-		for ; next.lockOwnRow() == Waiting; f.advance(TickInterval) {
-			if isActive {
-				require.Equal(t, Granted, long.poll())
+		for _, f := range []*fixture{newFixture(t), newLimiterFixture(t)} {
+			long, next := startBlocks(f, 1)[0], f.beginBlock(8)
+			for ; next.lockOwnRow() == Waiting; f.advance(TickInterval) {
+				if isActive {
+					require.Equal(t, Granted, long.poll())
+				}
 			}
+			require.Equal(t, map[bool]any{false: admissionTimeout, true: maxAdmissionDuration}[isActive], f.now)
 		}
-		require.Equal(t, map[bool]any{false: admissionTimeout, true: maxAdmissionDuration}[isActive], f.now)
 	}
 }
 

@@ -120,10 +120,14 @@ func (t *Table) importLocks(owner *Owner, locks []message.Lock) {
 }
 
 // ExportStatistics returns what the table has learned, apart from the older generation of shapes.
-func (t *Table) ExportStatistics() *message.LockStatistics {
+func (t *Table) ExportStatistics(includesSerialBlockCounts bool) *message.LockStatistics {
 	exported := &message.LockStatistics{BlockCount: t.statistics.blockCount, ContendedIndexes: t.GetContendedIndexes(), Limit: t.limiter.ConcurrencyLimit}
 	for _, id := range slices.Sorted(maps.Keys(t.statistics.shapes)) {
-		exported.Shapes = append(exported.Shapes, t.statistics.shapes[id].ShapeStatistics)
+		learned := t.statistics.shapes[id].ShapeStatistics
+		if !includesSerialBlockCounts {
+			learned.SerialBlockCount = 0
+		}
+		exported.Shapes = append(exported.Shapes, learned)
 	}
 	return exported
 }

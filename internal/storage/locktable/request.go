@@ -86,7 +86,7 @@ func (t *Table) IsBlocked(txnID uint64, requested *message.Lock, ignoresQueue bo
 	return isBlocked
 }
 
-// maxComparedLockCount bounds the writes that RecordCommittedWrites examines.
+// maxComparedLockCount bounds the locks of one owner that RecordCommittedWrites and compareSerialBlock examine.
 const maxComparedLockCount = 32
 
 // RecordCommittedWrites learns which of the owner's reads precede writes. The locks of its last statement may reach the

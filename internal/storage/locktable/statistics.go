@@ -28,6 +28,7 @@ const (
 type statistics struct {
 	// A shape that is not used during one generation is forgotten.
 	shapes, olderShapes map[uint32]*shape
+	recentBlocks        []committedBlock
 	blockCount          int
 	contention          contention
 	// hasNewConfirmation is set from the confirmation of a prediction, which can add waits, until resolveAllDeadlocks.
@@ -69,6 +70,7 @@ func (s *statistics) get(id uint32) *shape {
 	if found = s.olderShapes[id]; found == nil {
 		initial := message.Prediction{RemainingCount: invariants.VaryValue("initialTrustCount", initialTrustCount, 1)}
 		found = &shape{ShapeStatistics: message.ShapeStatistics{ID: id, PrecedesWrite: initial, Writes: initial}}
+		found.SerialBlockCount = invariants.VaryValue("initialSerialBlockCount", initialSerialBlockCount, 1)
 	}
 	if s.shapes == nil || len(s.shapes) >= maxShapeCount {
 		s.shapes, s.olderShapes = map[uint32]*shape{}, s.shapes

@@ -211,6 +211,9 @@ func (t *Table) Finish(txnID uint64, now time.Duration) {
 func (t *Table) Commit(owner *Owner, now time.Duration) {
 	if owner.IsWritingBlock() {
 		t.statistics.recordCommit(owner)
+		if owner == t.limiter.serialHolder && owner.hasQueued {
+			t.statistics.compareSerialBlock(owner)
+		}
 	}
 	t.Finish(owner.txnID, now)
 }
@@ -328,7 +331,7 @@ func (t *Table) ReleaseExpired(now time.Duration) {
 
 // Close ends every owner, and so returns the table's memory to the node.
 func (t *Table) Close(now time.Duration) {
-	t.limiter.holders = nil
+	t.limiter.holders, t.limiter.serialHolder = nil, nil
 	for _, owner := range t.listOwners() {
 		// The block has not ended, so it must not count in the statistics of its class.
 		owner.isPinned, owner.holdsSlot, owner.locker.Class = false, false, 0

@@ -351,7 +351,7 @@ func TestRollbackKeepsOnlyTheProtectionOfReads(t *testing.T) {
 
 // handOver continues with a new table, which gets the encoding of the current one.
 func (f *fixture) handOver() (encodedSize int) {
-	stored := message.Response{Details: &message.Details{LockOwners: f.Export(f.now), LockStatistics: f.ExportStatistics()}}
+	stored := message.Response{Details: &message.Details{LockOwners: f.Export(f.now), LockStatistics: f.ExportStatistics(true)}}
 	encoded := stored.Append(nil)
 	var decoded message.Response
 	require.NoError(f.t, decoded.Decode(encoded))

@@ -1,0 +1,19 @@
+# New classes of blocks started under a limit that others had earned
+
+**Found by** an independent tester (a model), from failures of `TestAppsStoreConcurrentWrites/payload`.
+
+**How it showed.** Eight writers of Payload created 100 documents, and then updated or deleted each. 9 of 24 runs got `40P01`. Release 808e25a9 failed in none of 30.
+
+**Cause.** The [concurrency limit](../concurrency-limit.md) belongs to the database, and only a failure lowers it. The creations raised it to 14. The first eight updates and deletions were then admitted together, and their reads of whole tables deadlocked.
+
+**Options.** A slow start per class would only postpone the deadlock, because these classes do conflict. A return to 808e25a9 would also restore its serialization of classes that rarely conflict.
+
+**Fix.** A class first runs in the serial slot, one block at a time. The comparison of committed blocks from 808e25a9 keeps it there while it has pairs that could have deadlocked. After 32 queued blocks without such a pair, or 256 after one, only the limit applies.
+A handover carries that count from cluster version 6 on. Before the finalization, the classes that it knows leave the serial slot.
+
+**Cost.** It was not measured.
+
+- Each writing class runs its first 32 queued blocks alone, also after a crash of the leader, and all such classes of a database share the slot. A block that idles counts as 9.
+- A class with frequent unsafe pairs stays serial, as in 808e25a9, so the gains of the limit for such classes are lost.
+
+**Tests.** `TestNewClassesRunOneAtATimeUnderAHighLimit`, `TestClassStaysSerialWhileItsBlocksCouldDeadlock` and test/bugs/clients/payload_updates_get_40P01.
