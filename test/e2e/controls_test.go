@@ -181,7 +181,7 @@ func testReadOnlySession(t *testing.T, cluster *harness.Cluster) {
 			"SELECT increment()", "DO 'BEGIN " + update + "; END'", "SELECT * INTO copied FROM items", "CREATE TEMPORARY TABLE copied (id int)",
 			"ALTER DATABASE read_only SET statement_timeout = 1", "SELECT nextval('items_id_seq')", "SELECT setval('items_id_seq', 9)",
 			"BEGIN READ WRITE", "SET transaction_read_only = off", "SELECT set_config('transaction_read_only', 'off', false)",
-			"BEGIN; SAVEPOINT first; ROLLBACK TO first; " + update, "BEGIN; COMMIT AND CHAIN; " + update, "RESET transaction_read_only; " + update,
+			"BEGIN; SAVEPOINT first; ROLLBACK TO first; " + update, "BEGIN; COMMIT AND CHAIN; " + update,
 			"SELECT * FROM items FOR UPDATE", "SELECT * FROM items FOR KEY SHARE", "BEGIN; LOCK TABLE items", "BEGIN; LOCK TABLE items IN SHARE MODE",
 			"SELECT pg_advisory_lock(1)", "SELECT pg_try_advisory_xact_lock_shared(1)",
 		} {
@@ -189,6 +189,8 @@ func testReadOnlySession(t *testing.T, cluster *harness.Cluster) {
 			require.ErrorContains(t, err, string(sqlstate.ReadOnlySQLTransaction), statement)
 			harness.Execute(t, reader, "ROLLBACK")
 		}
+		_, err = reader.Exec(ctx, "RESET transaction_read_only; "+update)
+		harness.RequireSQLState(t, err, sqlstate.FeatureNotSupported)
 	}
 	for _, function := range []string{"pg_terminate_backend", "pg_cancel_backend"} {
 		_, err = reader.Exec(ctx, "SELECT "+function+"($1)", writer.PgConn().PID())
