@@ -73,16 +73,6 @@ type Locks interface {
 	ReleaseLocks(ctx context.Context)
 }
 
-// SequencePlaceholder stands for the sequence value in a RowTemplate. Its encodings are unlikely to occur in other data.
-const SequencePlaceholder = 0x6b3f_d19c_85e2_47a9
-
-// RowTemplate receives the writes of a new row, and buffers none of them.
-type RowTemplate interface {
-	Writer
-	// RequireKey stands for Txn.Require.
-	RequireKey(key []byte) error
-}
-
 // Sequences creates, advances and sets sequences.
 type Sequences interface {
 	// CreateSequence creates a sequence whose state is private to this transaction until it commits. The ID is an
@@ -91,9 +81,6 @@ type Sequences interface {
 	// AnnounceInsert precedes the computation of rows for the table with a primary index. The statement's AdvanceSequence then
 	// first takes RowExclusive on those tables and on the sequence, so that no table lock comes between a value and its row.
 	AnnounceInsert(indexID uint32)
-	// DescribeRow may call write for the keys of a row that awaits one sequence value. The statement's next AdvanceSequence then
-	// also locks and checks them, which saves the round trip of Check. A wrong description or an error of write changes no result.
-	DescribeRow(ctx context.Context, write func(RowTemplate) error)
 	// AdvanceSequence allocates between 1 and count values, spaced by the increment, and returns the first and their
 	// number. It is not undone by a rollback. It returns ErrSequenceExhausted at the limit.
 	AdvanceSequence(ctx context.Context, sequence Sequence, count int) (first int64, allocatedCount int, err error)

@@ -35,7 +35,6 @@ type conditionSet struct {
 // first that is violated. isBlind is set if the client learns nothing else.
 func (c *conditionSet) checkPending(ctx context.Context, isBlind bool) error {
 	t := c.txn
-	c.applyCheckedRow()
 	if err := t.rows.releaseRejectedRows(ctx); err != nil || len(c.pending) == 0 && len(t.locks.pending.locks) == 0 {
 		return err
 	}

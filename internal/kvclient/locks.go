@@ -107,7 +107,6 @@ func (l *lockState) holdAll(granted *lockList) {
 // DescribeStatement implements kv.Txn.
 func (t *txn) DescribeStatement(statement kv.Statement) {
 	t.locks.statement, t.locks.hasQueryLock, t.sequences.targetCount = statement, false, 0
-	t.sequences.template, t.sequences.checkedRow = nil, nil
 	t.unlocked.hasStatementSnapshot = false
 	t.lease.setIdle(false, nil, nil)
 }

@@ -82,7 +82,7 @@ func (s *sequenceClient) routeToSequence(ctx context.Context, id uint32, action 
 func (s *sequenceClient) allocateValues(ctx context.Context, clusterKey []byte, advance *message.AdvanceSequence, response *message.Response) error {
 	id := advance.Sequence.ID
 	unlockedIDs, isHome := s.listUnlockedIDs(id), s.txn.database.isHome(clusterKey)
-	if len(unlockedIDs) > 0 && isHome && unlockedIDs[0] == id || isHome && advance.Row != nil {
+	if len(unlockedIDs) > 0 && isHome && unlockedIDs[0] == id || isHome && advance.Serial != 0 {
 		return s.callWithSequenceLocks(ctx, unlockedIDs, advance, response)
 	} else if len(unlockedIDs) > 0 {
 		if err := s.callWithSequenceLocks(ctx, unlockedIDs, &message.Acquire{}, response); err != nil {
@@ -113,18 +113,15 @@ func (t *txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count i
 		t.sequences.hasShownValue = true
 	}
 	var response message.Response
-	advance := &message.AdvanceSequence{Sequence: sequence, Count: count, Row: t.sequences.template}
-	if advance.Row != nil {
+	advance := &message.AdvanceSequence{Sequence: sequence, Count: count}
+	if count == 1 && t.sequences.targetCount > 0 && t.locks.isInteractive() && t.locks.needsWriteLocks() {
 		t.sequences.lastSerial++
-		advance.Serial, t.sequences.template = t.sequences.lastSerial, nil
+		advance.Serial = t.sequences.lastSerial
 	}
 	if err := t.sequences.routeToSequence(ctx, sequence.ID, func(clusterKey []byte) error { return t.sequences.allocateValues(ctx, clusterKey, advance, &response) }); err != nil {
 		return 0, 0, err
 	}
 	first, allocatedCount = response.Details.SequenceState.LastValue, response.Details.Count
-	if checkedAt := response.Details.RowCheckedAt; checkedAt != 0 {
-		t.sequences.checkedRow, t.snapshot, t.dependency = advance.Row.SubstituteValue(first), checkedAt, 0
-	}
 	t.sequences.recordSequenceValue(sequence, response.Details.SequenceVersion)
 	return first, allocatedCount, nil
 }

@@ -29,8 +29,6 @@ type sequenceClient struct {
 	lockedIDs []uint32
 	// values has one element for each locked sequence that has issued a value.
 	values []sequenceValue
-	// template is the next message.AdvanceSequence.Row. checkedRow is the last with its value, while home holds its locks.
-	template, checkedRow *message.RowTemplate
 	// lastSerial is the last message.AdvanceSequence.Serial.
 	lastSerial uint64
 	// hasShownValue is message.Locker.HasShownSequenceValue.
@@ -47,14 +45,13 @@ type sequenceValue struct {
 }
 
 func (s *sequenceClient) rollBackTo(savepoint kv.Savepoint) {
-	s.template, s.checkedRow = nil, nil
 	s.values = slices.DeleteFunc(s.values, func(taken sequenceValue) bool { return taken.position >= savepoint })
 	if len(s.values) == 0 {
 		s.forgetLocks()
 	}
 }
 
-func (s *sequenceClient) forgetLocks() { s.lockedIDs, s.checkedRow, s.token = nil, nil, 0 }
+func (s *sequenceClient) forgetLocks() { s.lockedIDs, s.token = nil, 0 }
 
 // AnnounceInsert implements kv.Txn.
 func (t *txn) AnnounceInsert(indexID uint32) {

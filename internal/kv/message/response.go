@@ -142,8 +142,6 @@ type Details struct {
 	SequenceState kv.SequenceState
 	// SequenceVersion accompanies SequenceState, and is the version of the sequence's creation or last setval.
 	SequenceVersion kv.Version
-	// RowCheckedAt is zero, or a snapshot at which AdvanceSequence.Row was locked and its conditions held.
-	RowCheckedAt kv.Version
 	// IsSequenceStored is set if an allocation has changed the stored record.
 	IsSequenceStored bool
 	Databases        []kv.DatabaseInfo
@@ -207,7 +205,7 @@ func (d *Details) codeFields(c *coder) {
 	codeBytes(c, 20, &d.BackupState)
 	codeBool(c, 24, &d.HasExplicitBlocker)
 	codeInteger(c, 25, &d.SequenceVersion)
-	codeInteger(c, 26, &d.RowCheckedAt)
+	// Release 063643c6 has another field under the tag 26.
 }
 
 // codeRecords codes a record of the frequent fields, and then one of the details if there are any.

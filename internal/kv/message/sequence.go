@@ -8,9 +8,7 @@ import (
 type AdvanceSequence struct {
 	Sequence kv.Sequence
 	Count    int
-	// Row, if set, is the row of the first value. Home locks and checks it if that needs no wait.
-	Row *RowTemplate
-	// Serial counts the transaction's requests with a Row. A repeated one gets the same reserved value, and so leaves no gap.
+	// Serial, unless it is zero, counts the transaction's requests that carry a Locker. A repeated one gets the same reserved value, and so leaves no gap.
 	Serial uint64
 }
 
@@ -20,7 +18,7 @@ func (*AdvanceSequence) GetType() Type { return TypeAdvanceSequence }
 func (b *AdvanceSequence) codeFields(c *coder) {
 	codeRecord(c, 1, &b.Sequence, codeSequence)
 	codeInteger(c, 2, &b.Count)
-	codeOptionalRecord(c, 3, &b.Row, codeRowTemplate)
+	// Release 063643c6 sends an optional row template under the tag 3.
 	codeInteger(c, 4, &b.Serial)
 }
 

@@ -19,8 +19,6 @@ type insertBatch struct {
 	values          []types.Datum // The rows, concatenated.
 	width, rowCount int
 	isLast          bool
-	// maySkipRows is set for ON CONFLICT. A row template would lock the keys of a row that is never written.
-	maySkipRows bool
 }
 
 func (b *insertBatch) getRow(ordinal int) []types.Datum {
@@ -46,22 +44,12 @@ func (b *insertBatch) fill(writer *tableWriter, defaultPositions []int, isSingle
 		b.values = b.values[:len(b.values)+b.width]
 		size += types.DatumSize + types.GetRowMemorySize(row)
 	}
-	templatePosition := -1
-	if b.rowCount == 1 && b.isLast && !b.maySkipRows {
-		templatePosition = writer.findTemplatePosition(defaultPositions)
-	}
 	for _, position := range defaultPositions {
-		if position == templatePosition {
-			continue
-		} else if err := writer.fillDefaults(b.values, position); err != nil {
+		if err := writer.fillDefaults(b.values, position); err != nil {
 			return err
 		}
 	}
-	if templatePosition < 0 {
-		return nil
-	}
-	writer.describeRow(b.values, templatePosition)
-	return writer.fillDefaults(b.values, templatePosition)
+	return nil
 }
 
 // reset drops the references to values, and the storage of a large batch.
@@ -91,7 +79,7 @@ func (e *execution) buildInsert(node *plan.Insert) operator {
 	o.readRow, o.events = o.readInputRow, []triggerEvent{{event: catalog.TriggerOnInsert}}
 	e.addCloser(o.batch.reset)
 	if node.Conflict != nil {
-		o.conflicts, o.batch.maySkipRows = newConflictResolver(&o.mutationOperator, node.Conflict), true
+		o.conflicts = newConflictResolver(&o.mutationOperator, node.Conflict)
 	}
 	return o
 }

@@ -45,8 +45,6 @@ func TestInsertWithASequenceLocksAndChecksItsKeys(t *testing.T) {
 			values, expected string
 		}{
 			{100, "1, 'free'", "23505"}, {1, "1, 'taken'", "23505"}, {1, "9, 'free'", "23503"},
-			// Home replaces this parent key by the sequence value, and finds that parent.
-			{1, fmt.Sprintf("%d, 'free'", kv.SequencePlaceholder), "23503"},
 		} {
 			block.Run(fmt.Sprintf("SELECT setval('note_id_seq', %d, false); BEGIN", test.nextID))
 			require.Equal(t, test.expected, block.TryRun("INSERT INTO note (post_id, slug) VALUES ("+test.values+")"), test.values)
