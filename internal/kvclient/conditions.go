@@ -135,6 +135,9 @@ func (c *conditionSet) findViolatedKey(ctx context.Context, conditions []pending
 	if err == nil && isNewerThanSnapshot && t.locks.token != 0 {
 		// The earlier reads hold in that newer state only if their locks have lasted until now.
 		_, err = t.acquire(ctx, &message.Acquire{}, nil, kv.LockWait)
+	} else if err == nil && isNewerThanSnapshot {
+		// The commit would validate the reads too, but an error or a rollback skips it.
+		err = t.refresh(ctx)
 	}
 	return nil, err
 }

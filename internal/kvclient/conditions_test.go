@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
 func putKey(t *testing.T, database kv.Database, key int, value []byte) {
@@ -183,4 +184,32 @@ func TestCondensedReadsKeepTheVersionOfACondition(t *testing.T) {
 		_, err = prober.Commit(ctx)
 		require.ErrorIs(t, err, kv.ErrConflict)
 	})
+}
+
+func TestConditionThatHoldsOnlyAfterTheSnapshotAdvancesIt(t *testing.T) {
+	for _, isSplit := range []bool{false, true} {
+		cluster := storagetest.NewCluster(t)
+		database := cluster.AddDatabase("test")
+		if isSplit {
+			cluster.SplitDatabase("test", makeKey(1))
+		}
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(1), encodeNumber(1)) }))
+		childWriter, reinserter := beginTxn(database, false), beginTxn(database, false)
+		_, err := readNumber(childWriter, 0, kv.LockNone)
+		require.NoError(t, err)
+		_, err = readNumber(reinserter, 1, kv.LockNone)
+		require.NoError(t, err)
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) error {
+			return errors.Join(txn.Delete(makeKey(1)), txn.Put(makeKey(2), encodeNumber(2)))
+		}))
+
+		require.NoError(t, childWriter.Require(ctx, makeKey(2), makeViolation))
+		require.NoError(t, childWriter.Check(ctx))
+		parent, err := readNumber(childWriter, 2, kv.LockNone)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, parent)
+
+		require.NoError(t, reinserter.Insert(ctx, makeKey(1), encodeNumber(1), makeViolation))
+		require.ErrorIs(t, reinserter.Check(ctx), kv.ErrConflict)
+	}
 }

@@ -155,7 +155,7 @@ func (t *txn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.Se
 	})
 	if err == nil {
 		t.sequences.unfinishedSet = nil
-		t.sequences.values = slices.DeleteFunc(t.sequences.values, func(taken sequenceValue) bool { return taken.id == id })
+		t.sequences.adoptOwnVersion(ctx, id)
 	}
 	return err
 }

@@ -42,6 +42,8 @@ type sequenceValue struct {
 	id       uint32
 	version  kv.Version
 	position kv.Savepoint
+	// isSet follows the transaction's own SetSequence, after which another execution could take no new values.
+	isSet bool
 }
 
 func (s *sequenceClient) rollBackTo(savepoint kv.Savepoint) {
@@ -119,6 +121,23 @@ func (s *sequenceClient) locateAndReadSequence(ctx context.Context, id uint32) (
 	return s.readSequence(ctx, destination.clusterKey, id)
 }
 
+// adoptOwnVersion follows the transaction's SetSequence of id. The new version stands for its earlier values only if their locks
+// have lasted until now. After any failure, the old version remains, so verifySequenceValues fails.
+func (s *sequenceClient) adoptOwnVersion(ctx context.Context, id uint32) {
+	t := s.txn
+	index := slices.IndexFunc(s.values, func(taken sequenceValue) bool { return taken.id == id })
+	if index < 0 {
+		return
+	}
+	s.values[index].isSet = true
+	_, version, err := s.locateAndReadSequence(ctx, id)
+	request, response := message.Request{Body: &message.Acquire{}, Snapshot: t.snapshot, Locker: t.makeEmptyLocker()}, new(message.Response)
+	request.Locker.IsOptional = false
+	if err == nil && request.Locker.Token != 0 && t.call(ctx, t.database.prefix, &request, response) == nil {
+		s.values[index].version = version
+	}
+}
+
 // verifySequenceValues follows the recovery of lost locks, and returns StatusConflict if a sequence has been set or is gone.
 // Its state would not tell, because it may have issued the same values again.
 func (s *sequenceClient) verifySequenceValues(ctx context.Context) error {
@@ -129,6 +148,8 @@ func (s *sequenceClient) verifySequenceValues(ctx context.Context) error {
 			return message.StatusConflict
 		} else if err != nil {
 			return err
+		} else if version != taken.version && taken.isSet {
+			return sqlstate.Errorf(sqlstate.SerializationFailure, "could not serialize access due to a concurrent change of a sequence that this transaction has set")
 		} else if version != taken.version {
 			return message.StatusConflict
 		}

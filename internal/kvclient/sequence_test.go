@@ -212,3 +212,35 @@ func TestMissingSequenceRecordFailsUnlessTheSchemaHasChanged(t *testing.T) {
 		}
 	})
 }
+
+func TestValueOfAnInsertIsVerifiedAfterItsOwnSetSequence(t *testing.T) {
+	for _, isInteractive := range []bool{false, true} {
+		forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+			resetSequence := func(value int64) {
+				cluster.Restart()
+				require.NoError(t, beginTxn(database, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: value}, false))
+			}
+			commitAfter := func(beforeSet, afterSet func(value int64)) error {
+				inserter := beginTxn(database, isInteractive)
+				defer inserter.Rollback()
+				inserter.StartStatement()
+				inserter.AnnounceInsert(keys.FirstUserIndexID)
+				value, _, err := inserter.AdvanceSequence(ctx, testSequence, 1)
+				require.NoError(t, err)
+				require.NoError(t, inserter.Put(makeKey(int(value)), []byte{1}))
+				beforeSet(value)
+				require.NoError(t, inserter.SetSequence(ctx, testSequence, kv.SequenceState{LastValue: value, IsCalled: true}, false))
+				afterSet(value)
+				_, err = inserter.Commit(ctx)
+				return err
+			}
+			doNothing := func(int64) {}
+			require.NoError(t, commitAfter(doNothing, doNothing))
+			require.NoError(t, commitAfter(doNothing, func(int64) { cluster.Restart() }))
+			for _, err := range []error{commitAfter(doNothing, resetSequence), commitAfter(resetSequence, doNothing)} {
+				require.True(t, sqlstate.HasCode(err, sqlstate.SerializationFailure), err)
+				require.NotErrorIs(t, err, kv.ErrConflict, "a retry would keep the value")
+			}
+		})
+	}
+}

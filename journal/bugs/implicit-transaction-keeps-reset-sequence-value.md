@@ -14,6 +14,6 @@ token of its sequence locks with its commit, and recovers them if that is refuse
 
 **Cost.** After a loss of its locks, a transaction conflicts with any `setval` or `ALTER SEQUENCE` since its insert, even one that moved the sequence forward. A restart needs one request per reused allocation.
 
-**What remains.** A value is not verified if its own transaction sets the sequence afterwards.
+A value whose own transaction sets the sequence afterwards was [a later bug](own-setval-skips-value-check.md).
 
 **Tests.** `TestValueOfAnInsertIsVerifiedAfterALossOfItsLock`, test/bugs/clients/pipeline_restart_reuses_sequence_value and autocommit_keeps_sequence_value_after_failover.
