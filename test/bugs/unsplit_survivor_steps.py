@@ -66,11 +66,12 @@ def try_recovery(range_index, restart_delay):
         time.sleep(restart_delay)
         cluster.restart_node(survivor, replace_flag(survivor["command"], "--join", ",".join(node["address"] for node in new_nodes)))
         time.sleep(15)
-        status, body = cluster.call_admin("POST", f"/v1/ranges/{lost_range['range_id']}/recover", {"accept_data_loss": True})
+        status, body = cluster.call_admin("POST", f"/v1/ranges/{lost_range['range_id']}/recover", {"accept_data_loss": True, "skip_restore": True})
         if status != 200:
             print(*(line for line in read_restart_log(cluster, survivor).splitlines() if "removing a replica" in line), sep="\n")
             return f"the recovery of range {lost_range['range_id']} got {status}, expected 200: {body['detail']}"
-        assert cluster.call_admin("GET", f"/v1/databases/{lost_name}")[0] == 200
+        if cluster.call_admin("GET", f"/v1/databases/{lost_name}")[0] != 200:
+            return f"the recovery without a restore lacks the database {lost_name}, of which the survivor had the only copy"
 
 
 def check_recovery(range_index, restart_delay):

@@ -257,12 +257,20 @@ func (c *counterCluster) blockSpanCopies() {
 	}
 }
 
-// The first nodes keep corrupting one row, amid the faults and range operations of TestRandomReplication. A range always has another voter.
-func TestRandomCorruption(t *testing.T) { runRandomCorruption(t, 1) }
+func TestRandomCorruption(t *testing.T) { runRandomCorruption(t, corruptRowIndex) }
 
-func TestRandomCorruptionOfTwoNodes(t *testing.T) { runRandomCorruption(t, 2) }
+func TestRandomCorruptionOfTwoNodes(t *testing.T) {
+	runRandomCorruption(t, corruptRowIndex, corruptRowIndex)
+}
 
-func runRandomCorruption(t *testing.T, corruptNodeCount int) {
+// The two nodes can be the only voters, and must then repair each other.
+func TestRandomCorruptionOfDifferentRows(t *testing.T) {
+	runRandomCorruption(t, corruptRowIndex-9, corruptRowIndex+9)
+}
+
+// runRandomCorruption keeps corrupting rowIndexes[i] on node i+1, amid the faults and range operations of TestRandomReplication.
+func runRandomCorruption(t *testing.T, rowIndexes ...int) {
+	corruptNodeCount := len(rowIndexes)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, isRunning := newFilledCluster(t, randomNodeCount), true
 		c.random = rand.New(rand.NewPCG(seed, 0))
@@ -272,16 +280,18 @@ func runRandomCorruption(t *testing.T, corruptNodeCount int) {
 		if seed%2 == 0 {
 			c.blockSpanCopies()
 		}
-		// Two corrupt replicas need a third voter.
-		c.keepsVoterCount = corruptNodeCount > 1
+		// Two replicas with the same damage need a third voter.
+		c.keepsVoterCount = corruptNodeCount > 1 && rowIndexes[0] == rowIndexes[1]
 		c.repeat(50*time.Millisecond, func() bool {
 			for _, n := range c.listRunningNodes() {
 				if isRunning && int(n.id) <= corruptNodeCount && c.drawBool(0.03) {
 					require.NoError(t, n.engine.Flush())
-					n.corruptRow(corruptRowIndex)
+					n.corruptRow(rowIndexes[n.id-1])
 				}
-				if err := n.readRow(corruptRowIndex); n.findLeadership(0) != nil && !engine.IsDiskFailure(err) {
-					require.NoError(t, err)
+				for _, index := range slices.Compact(slices.Clone(rowIndexes)) {
+					if err := n.readRow(index); n.findLeadership(0) != nil && !engine.IsDiskFailure(err) {
+						require.NoError(t, err)
+					}
 				}
 			}
 			return isRunning
@@ -297,14 +307,51 @@ func runRandomCorruption(t *testing.T, corruptNodeCount int) {
 				c.runFor(time.Second)
 				return n.scanEngine() == nil
 			})
-			if !isReadable && corruptNodeCount > 1 && c.isBlockedByLaggingVoters(corruptRowIndex) {
+			if !isReadable && c.keepsVoterCount && c.isBlockedByLaggingVoters(corruptRowIndex) {
 				t.Skip("expected failure: journal/bugs/lagging-replica-cannot-repair.md")
+			}
+			if !isReadable && corruptNodeCount > 1 && !c.keepsVoterCount && c.isBlockedByQuarantinedPeer(rowIndexes) {
+				t.Skip("expected failure: journal/bugs/quarantined-replica-cannot-repair.md")
 			}
 			require.True(t, isReadable, "node %d has a corrupt block after %v\n%s", n.id, settleTimeout, c.describeRanges())
 		}
 		c.runFor(5 * time.Second)
 		c.checkRepair()
 	})
+}
+
+// isBlockedByQuarantinedPeer reports whether one of the first two nodes is quarantined, the other cannot read its row of
+// rowIndexes, and no third voter is current.
+func (c *counterCluster) isBlockedByQuarantinedPeer(rowIndexes []int) bool {
+	_, status := c.waitForLeader(makeCounterKey(0))
+	for _, member := range status.Descriptor.Replicas {
+		if member.NodeID > 2 && !member.IsLearner && !slices.Contains(status.ListLaggingNodes(), member.NodeID) {
+			return false
+		}
+	}
+	isBlocked := func(index, peerIndex int) bool {
+		return engine.IsDiskFailure(c.nodes[index].readRow(rowIndexes[index])) && c.nodes[peerIndex].countQuarantinedReplicas() > 0
+	}
+	return isBlocked(0, 1) || isBlocked(1, 0)
+}
+
+// This is an expected failure. A fix replaces its assertions with a wait until both nodes are repaired.
+func TestOpenBugQuarantinedReplicaRepairsNoPeer(t *testing.T) {
+	c, rowIndexes := newFilledCluster(t, 3), []int{corruptRowIndex - 9, corruptRowIndex + 9}
+	c.blockSnapshots()
+	c.nodes[1].corruptAndReadRow(rowIndexes[1])
+	c.waitForPatch(c.nodes[1])
+	c.nodes[2].crash()
+	c.completeIncrement(0)
+	// The restart empties the block cache.
+	c.nodes[0].corruptRow(rowIndexes[0])
+	c.nodes[0].crash()
+	c.nodes[0].start()
+	require.True(t, engine.IsDiskFailure(c.nodes[0].readRow(rowIndexes[0])))
+	c.filter = nil
+	c.runFor(20 * time.Second)
+	require.True(t, c.isBlockedByQuarantinedPeer(rowIndexes), "the expected failure is absent\n%s", c.describeRanges())
+	require.NoError(t, c.nodes[1].readRow(rowIndexes[0]))
 }
 
 // The replica applies entries beyond the snapshot's index while it receives that snapshot.

@@ -29,8 +29,7 @@ def check():
         for connection in connections:
             connection.execute("INSERT INTO item VALUES (0, %b)", [os.urandom(60 if IS_CONTROL else 60_000)])
         time.sleep(11)
-        # No later commit shares the link with the last one, so no documented exception applies to it.
-        return check_last_commits(cluster, minio.get_url(), NAMES[-1:])
+        return check_last_commits(cluster, minio.get_url(), NAMES)
 
 
 run_case(check)

@@ -13,6 +13,8 @@ from helpers import get_status, list_ranges, read_restart_log
 from operator_steps import get_node_report, recover_unavailable_ranges, replace_flag, wait_until_replicated
 from unsplit_survivor_steps import start_new_node
 
+NAMES = [f"shop{index}" for index in range(4)]
+
 
 def check():
     flags = ("--query-nodes", "1", "--node-cpus", "1", "--ranges-per-node=-1", "--placement-interval", "200ms", "--dead-node-timeout", "1h")
@@ -20,8 +22,9 @@ def check():
         wait_until_replicated(cluster)
         old_nodes = cluster.get_nodes("storage")
         survivor = old_nodes[-1]
-        for name in (f"shop{index}" for index in range(4)):
+        for name in NAMES:
             cluster.create_database(name)
+            cluster.connect(name).execute("CREATE TABLE item AS SELECT 1 AS id")
             assert cluster.call_admin("POST", f"/v1/databases/{name}/isolate")[0] == 200
         assert cluster.call_admin("POST", "/v1/check-consistency")[0] == 200
         former_range_ids = [listed["range_id"] for listed in list_ranges(cluster)[1:]]
@@ -43,7 +46,7 @@ def check():
         cluster.restart_node(survivor, replace_flag(survivor["command"], "--join", ",".join(node["address"] for node in new_nodes)))
         time.sleep(15)
         connection = http.client.HTTPConnection(urllib.parse.urlsplit(cluster.info["admin_urls"][0]).netloc)
-        connection.request("POST", f"/v1/ranges/{lost_range['range_id']}/recover", '{"accept_data_loss": true}',
+        connection.request("POST", f"/v1/ranges/{lost_range['range_id']}/recover", '{"accept_data_loss": true, "skip_restore": true}',
                            {"Authorization": "Bearer " + cluster.info["admin_token"], "Content-Type": "application/json"})
         wait_until(lambda: "recovered a range" in read_restart_log(cluster, survivor), 30, "recovery of the first part")
         if IS_CONTROL:
@@ -51,13 +54,16 @@ def check():
         connection.close()
         for _ in range(2):
             time.sleep(10)
-            recover_unavailable_ranges(cluster)
+            recover_unavailable_ranges(cluster, skips_restore=True)
         print("statuses by former range ID:", {
             range_id: cluster.call_admin("POST", f"/v1/ranges/{range_id}/recover", {"accept_data_loss": True})[0] for range_id in former_range_ids})
         print("leaders by range ID:", {listed["range_id"]: listed["leader_node_id"] for listed in list_ranges(cluster)})
         print(*(line for line in read_restart_log(cluster, survivor).splitlines() if "removing a replica" in line or "recovered a range" in line), sep="\n")
         if share := get_status(cluster)["unavailable_database_share"]:
             return f"unavailable_database_share is {share:.2f}, but no range is listed as unavailable, and no former range ID recovers those keys"
+        for name in NAMES:
+            if cluster.call_admin("GET", f"/v1/databases/{name}")[0] != 200 or cluster.connect(name).execute("TABLE item").fetchall() != [(1,)]:
+                return f"the recovery without a restore lacks the row of the database {name}"
     return None
 
 

@@ -1,9 +1,11 @@
 """Promise (docs/operations.md): a node that was down while a range moved away keeps its replica while the new ones do not answer.
 
-A node is down during `range recover`, which that page says discards its replicas. The recovered range then loses all three replicas, and the
-node returns with the only copy. CONTROL=1 moves the range by an ordinary repair.
+A range moves away from a node that is down, and then loses all three replicas. The node returns with the only copy, which a recovery without a
+restore must use. If an earlier `range recover` has declared the node lost, its data must be in `stale-*`, and the backup supplies the rows.
+CONTROL=1 leaves out that second run.
 """
 
+import glob
 import time
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
@@ -14,7 +16,7 @@ from unsplit_survivor_steps import start_new_node
 NAMES = [f"shop{index}" for index in range(10)]
 
 
-def check():
+def check_returning_node(is_declared_lost):
     flags = ("--query-nodes", "1", "--node-cpus", "1", "--ranges-per-node=-1", "--placement-interval", "200ms", "--dead-node-timeout", "1h", "--merge-delay", "1h")
     with Cluster(*flags) as cluster:
         wait_until_replicated(cluster)
@@ -25,7 +27,7 @@ def check():
             assert cluster.call_admin("POST", f"/v1/databases/{name}/isolate")[0] == 200
         assert cluster.call_admin("POST", "/v1/check-consistency")[0] == 200
         cluster.kill_node(survivor)
-        if not IS_CONTROL:
+        if is_declared_lost:
             cluster.kill_node(lost_node)
             wait_until_leaderless(cluster)
             recover_unavailable_ranges(cluster)
@@ -48,12 +50,16 @@ def check():
         cluster.restart_node(survivor, replace_flag(survivor["command"], "--join", ",".join(node["address"] for node in new_nodes)))
         time.sleep(15)
         range_id = ranges[lost_name]["range_id"]
-        status, body = cluster.call_admin("POST", f"/v1/ranges/{range_id}/recover", {"accept_data_loss": True})
+        status, body = cluster.call_admin("POST", f"/v1/ranges/{range_id}/recover", {"accept_data_loss": True, "skip_restore": not is_declared_lost})
         if status != 200:
             assert "no replica of key" in body["detail"], body
             print(*(line for line in read_restart_log(cluster, survivor).splitlines() if "removing a replica" in line), sep="\n")
             return f"the recovery of range {range_id} got {status}, expected 200: {body['detail']}"
-        assert cluster.connect(lost_name).execute("TABLE item").fetchall() == [(1,)]
+        if cluster.call_admin("GET", f"/v1/databases/{lost_name}")[0] != 200 or cluster.connect(lost_name).execute("TABLE item").fetchall() != [(1,)]:
+            return f"the recovery lacks the row of the database {lost_name}"
+        if is_declared_lost and not glob.glob(survivor["data_dir"] + "/stale-*/store/*"):
+            return "the lost node has not kept its data in stale-*"
+    return None
 
 
-run_case(check)
+run_case(lambda: check_returning_node(False) or (None if IS_CONTROL else check_returning_node(True)))
