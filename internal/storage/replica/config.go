@@ -46,6 +46,8 @@ type Config struct {
 	// AcceptsOldDisk spares a copied log the wait for its peers. A disk that is known to be old then
 	// takes part in no range but those that RecoverSpans rebuilds from it.
 	AcceptsOldDisk bool
+	// MountID, if set, replaces the result of raftlog.Log.ReadMountID, which a filesystem in memory lacks.
+	MountID string
 
 	// LogSegmentBytes is the size of one log file. It defaults to 32 MiB.
 	LogSegmentBytes int

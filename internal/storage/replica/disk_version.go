@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -56,6 +57,10 @@ type bootRecords struct {
 	hasAskedWitnesses bool
 	// isConfirmed means that the disk contains the last version that the backup store, or a node that has kept running, received from an earlier start.
 	isConfirmed bool
+	// isRemounted means that the volume may have been rolled back in place since the log was last known to be complete. A confirmation
+	// is then no proof, because the node may have acknowledged writes after the version that it confirms.
+	isRemounted bool
+	mountID     string
 	// latestEpoch is that of the disk's last recovery, and maxWitnessedEpoch the highest that a witness has remembered since the start.
 	latestEpoch, maxWitnessedEpoch uint64
 	// hasRecovered means that latestEpoch comes from this start.
@@ -148,11 +153,29 @@ func (s *Store) recoverBootRecords() error {
 		previous.sequence, current.bootCount = s.log.GetDurableSequence(), previous.bootCount+1
 	}
 	s.bootRecords.boots = append(boots, current)
+	if err := s.recoverMountID(); err != nil {
+		return err
+	}
 	if s.config.AcceptsOldDisk {
 		s.config.Logger.Warn("this node waits for no peer even if its data directory is a copy; remove --accept-old-disk before the next start")
 		s.log.MarkCurrent()
 	}
 	s.saveDiskVersions()
+	return nil
+}
+
+// recoverMountID sets isRemounted, which only tickLogReports clears.
+func (s *Store) recoverMountID() error {
+	records := &s.bootRecords
+	mountID, err := s.log.ReadMountID()
+	if err != nil {
+		return err
+	}
+	records.mountID = cmp.Or(s.config.MountID, mountID)
+	if s.getDiskVersion().bootCount == 1 || s.config.AcceptsOldDisk {
+		return s.log.SaveMountID(records.mountID)
+	}
+	records.isRemounted = s.config.AwaitsWitnesses && !s.log.IsSavedMountID(records.mountID)
 	return nil
 }
 

@@ -106,3 +106,25 @@ func (s *Store) getRetainedIndex(group *raftlog.Group) (retainedIndex uint64) {
 	}
 	return retainedIndex
 }
+
+// LogProgress is a leader's view of the logs of a range.
+type LogProgress struct {
+	// LastIndex is the end of the leader's log, and so covers the commits of earlier leaders.
+	LastIndex uint64
+	// DurableIndexes has the end of the prefix of that log which each node has synced. It is nil unless this node leads the range.
+	DurableIndexes map[kv.NodeID]uint64
+}
+
+// GetLogProgress calls done from the loop. Unlike RangeStatus, its result is current.
+func (s *Store) GetLogProgress(rangeID kv.RangeID, done func(LogProgress)) {
+	s.postTask(func() {
+		var progress LogProgress
+		if r := s.directory.byID[rangeID]; r != nil && r.isLeader() && !s.isHalted.Load() {
+			progress = LogProgress{LastIndex: r.log.GetLastIndex(), DurableIndexes: map[kv.NodeID]uint64{}}
+			for _, member := range r.descriptor.Replicas {
+				progress.DurableIndexes[member.NodeID] = r.getProgress(member.ReplicaID).Match
+			}
+		}
+		done(progress)
+	})
+}

@@ -13,7 +13,7 @@ import (
 
 // A starting node may have lost acknowledged entries without any peer remembering it. So it asks each peer where its logs end,
 // and helps to elect no replica whose log is behind a live peer's. Of three replicas, that peer can win with this node's
-// vote. A copied disk also obeys the reports of peers that have failed since. See journal/bugs/old-disk-votes.md.
+// vote. A copied or remounted disk also obeys the reports of peers that have failed since. See journal/bugs/old-disk-votes.md.
 
 // logReportIntervalTicks is how often a peer whose logs were ahead is asked again, because a leader may truncate them.
 const logReportIntervalTicks = 10
@@ -112,7 +112,7 @@ func (s *Store) isElectable(r *replica, candidate logPosition) bool {
 	}
 	isElectable := true
 	s.peers.byID.Scan(func(_ kv.NodeID, other *peer) bool {
-		if reported, isAhead := other.aheadLogs[r.rangeID]; isAhead && (other.isLive || s.log.IsCopy()) {
+		if reported, isAhead := other.aheadLogs[r.rangeID]; isAhead && (other.isLive || s.log.IsCopy() || s.bootRecords.isRemounted) {
 			isElectable = reported.replicaID != r.id || !candidate.isBehind(reported.logPosition)
 		} else if other.isLive && other.sharesRange && !other.hasReportedLogs {
 			isElectable = false
@@ -149,10 +149,20 @@ func (s *Store) tickLogReports() {
 			s.queryLogs(other)
 		}
 	}
-	if isCaughtUp && s.bootRecords.isVerified && !s.bootRecords.isOld.Load() && s.log.IsCopy() {
+	records := &s.bootRecords
+	if !isCaughtUp || !records.isVerified || records.isOld.Load() {
+		return
+	}
+	if s.log.IsCopy() {
 		s.awaitSync(syncWaiter{callback: func() {
 			s.log.MarkCurrent()
 			s.logWriter.checkpointSequence = 0
+		}})
+	}
+	if records.isRemounted {
+		records.isRemounted = false
+		s.awaitSync(syncWaiter{callback: func() {
+			s.runInBackground(func() error { return s.log.SaveMountID(records.mountID) }, func() {})
 		}})
 	}
 }

@@ -117,7 +117,7 @@ func (s *Store) verifyDisk() bool {
 	if !records.hasHeardAllPeers.Load() && s.tickCount <= verificationTimeoutTicks {
 		return false
 	}
-	isTrusted := records.isConfirmed || s.config.AcceptsOldDisk || !s.config.AwaitsWitnesses
+	isTrusted := records.isConfirmed && !records.isRemounted || s.config.AcceptsOldDisk || !s.config.AwaitsWitnesses
 	if isTrusted && !s.log.IsCopy() || s.hasHeardEveryMajority() {
 		return true
 	}
@@ -125,6 +125,8 @@ func (s *Store) verifyDisk() bool {
 		cause := "neither the backup store nor a node that has kept running confirms that the data directory is current"
 		if s.log.IsCopy() {
 			cause = "the data directory was copied or restored"
+		} else if records.isRemounted {
+			cause = "the volume may have been rolled back, because the machine has rebooted or the filesystem is not known to have stayed mounted"
 		}
 		s.config.Logger.Warn(cause + ", so this node waits for its peers before it votes or answers; " +
 			"if one will not return, start this node once with --accept-old-disk, which loses any commit that only that peer had")

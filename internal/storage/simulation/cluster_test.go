@@ -74,6 +74,8 @@ type node struct {
 	mayFail bool
 	// awaitsWitnesses and acceptsOldDisk configure the next start.
 	awaitsWitnesses, acceptsOldDisk bool
+	// mountID is replica.Config.MountID.
+	mountID string
 	// maxLogWriteDelay is the longest ordinary log write. Above the network's round trip, messages overtake the sync.
 	maxLogWriteDelay time.Duration
 	// extraLogWriteDelay is added while the disk is slow.
@@ -187,7 +189,7 @@ func (n *node) openStore() error {
 		// One node drops messages as if its entries were large.
 		MaxBacklogBytes: map[kv.NodeID]int{2: 4 << 10}[n.id],
 		Execute:         n.execute,
-		AwaitsWitnesses: n.awaitsWitnesses, AcceptsOldDisk: n.acceptsOldDisk,
+		AwaitsWitnesses: n.awaitsWitnesses, AcceptsOldDisk: n.acceptsOldDisk, MountID: n.mountID,
 		SampleReads: n.sampleReads, LacksMajority: c.lacksMajority,
 		OnFailure: func(err error) {
 			if !current.isEnded {

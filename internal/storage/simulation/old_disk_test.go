@@ -189,6 +189,7 @@ func TestDiskServesBesideASilentPeerOnlyIfConfirmed(t *testing.T) {
 		t.Run(confirmation, func(t *testing.T) {
 			quiescent := newQuiescentCluster(t, 3, 1)
 			c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1]}
+			c.restartOnMount("first")
 			quiescent.nodes[2].crash()
 			var version []byte
 			if confirmation == "witness" {
@@ -208,6 +209,61 @@ func TestDiskServesBesideASilentPeerOnlyIfConfirmed(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A confirmer that was cut off from the node remembers a version that the restored volume contains.
+func TestOutdatedVersionConfirmsNoRemountedVolume(t *testing.T) {
+	for _, confirmer := range []string{"witness", "running peer"} {
+		t.Run(confirmer, func(t *testing.T) {
+			quiescent := newQuiescentCluster(t, 3, 1)
+			c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1], intact: quiescent.nodes[2]}
+			c.restartOnMount("first")
+			c.filter = func(route link, _ replica.MessageClass) bool {
+				return route.from != c.lagging.id && route.to != c.lagging.id
+			}
+			version, oldDisk := c.restored.store.GetDiskVersion(), c.restored.copyDisk()
+			c.waitUntil(20*time.Second, "the other nodes serve", func() bool { return c.lagging.findLeadership(0) == nil && c.isServedWithout(c.lagging) })
+			c.completeIncrement(0)
+			c.intact.crash()
+			c.restored.crash()
+			c.restored.memory, c.restored.mountID, c.restored.mayFail, c.filter = oldDisk, "second", true, nil
+			if confirmer == "witness" {
+				c.lagging.crash()
+				c.lagging.start()
+			} else {
+				version = nil
+			}
+			// The second start is on the mount of the first, which was never verified.
+			for range 2 {
+				require.True(t, c.startWithWitness(version, false))
+				c.requireNoLeader()
+				require.True(t, c.restored.store.IsWithheld())
+			}
+			c.requireCommitSurvives()
+		})
+	}
+}
+
+func TestRemountedVolumeObeysAPeerThatFailsAgain(t *testing.T) {
+	c := newOldDiskCluster(t, 0)
+	c.intact.crash()
+	c.filter = func(_ link, class replica.MessageClass) bool { return class == replica.UrgentClass }
+	c.lagging.start()
+	c.intact.start()
+	c.startWithWitness(nil, false)
+	c.runFor(time.Second)
+	require.True(t, c.restored.store.IsServing())
+	c.intact.crash()
+	c.filter = nil
+	c.requireNoLeader()
+	c.requireCommitSurvives()
+}
+
+// restartOnMount lets the restored node's peers, which are all running, verify its disk under mountID.
+func (c oldDiskCluster) restartOnMount(mountID string) {
+	c.restored.mountID = mountID
+	c.startWithWitness(nil, false)
+	c.runFor(3 * time.Second)
 }
 
 // startWithWitness restarts the restored node with a witness that remembers version, and reports whether it accepts the disk.
@@ -289,6 +345,7 @@ func TestLostPeerDoesNotReplaceARecoveredDisk(t *testing.T) {
 func TestRecoveryLeavesOtherReplicasSuspended(t *testing.T) {
 	quiescent := newQuiescentCluster(t, 3, 2)
 	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1], intact: quiescent.nodes[2]}
+	c.restartOnMount("first")
 	oldDisk := c.restored.copyDisk()
 	c.intact.crash()
 	c.lagging.crash()

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package raftlog
+
+func readMountID(int) string { return "" }

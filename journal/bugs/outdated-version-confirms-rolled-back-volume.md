@@ -1,0 +1,26 @@
+# An outdated version in the store confirmed a rolled-back volume
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One node was down and the backup store unreachable while the other two committed 100 rows. All failed, the volume of one was rolled back in place, and the store returned.
+That node and the lagging one served the table without the rows.
+
+**Cause.** Any version of an earlier start that the disk contains was a [confirmation](old-disk-votes.md#the-other-promise-is-now-kept). A node goes on acknowledging
+writes while a confirmer is cut off, and neither the confirmer nor the rolled-back disk knows that. The same holds for a running peer, a witness and a query node.
+
+**Fix.** A confirmation counts only if the filesystem has stayed mounted since the log was last known to be complete, because a volume cannot be rolled back under a mounted
+filesystem. The kernel's state is what a rollback does not restore. The file `raftlog/mount` holds a hash of the boot ID and of the inode number of the filesystem's directory in `/sys/fs`,
+which is new at each mount and equal in all containers. Without that directory, the unique mount ID of Linux 6.8 takes its place. After any other start, the node waits for a peer
+of every majority, and obeys their log reports even if they fail again. It saves the new ID once it has caught up. 063643c6 ignores the file, so no cluster version is needed.
+
+**Rejected.**
+- Bounding the age of a version. The rolled-back disk equals one that has lost power at the time of the snapshot.
+- A final version at a clean stop. The next start would have to revoke it everywhere before it serves, and so could not serve without the store.
+- Always waiting. A crash or an upgrade of one process beside a failed machine would need an operator.
+
+**Cost.** After a reboot or a remount, a node with a silent peer serves no range until that peer returns, or until a start with `--accept-old-disk`. The ranges that the two share
+are unavailable meanwhile. That includes a power failure from which one machine does not return, with or without a store. The same holds for the first start after the upgrade,
+and for every start on ZFS, NFS, FUSE or another system than Linux. A resumed virtual machine keeps its mounts, and stays undetected until a witness answers.
+
+**Tests.** `TestOutdatedVersionConfirmsNoRemountedVolume`, `TestRemountedVolumeObeysAPeerThatFailsAgain`, `TestOnlyTheLastMountIDIsSaved`, and
+test/bugs/replication/outdated_store_confirms_old_volume, which remounts ext4 on a loop device. XFS, Btrfs and overlays were not tried.
