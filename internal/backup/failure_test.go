@@ -283,6 +283,52 @@ func TestDeletionIsAcknowledgedOnlyWithItsTombstone(t *testing.T) {
 	require.Zero(t, report.RestoredCount)
 }
 
+func TestChangesOfAccessAreAcknowledgedAfterTheirUpload(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, idleInterval)
+	service := f.newService()
+	header, _, err := service.CreateDatabase(ctx, "app", tenant.Settings{})
+	require.NoError(t, err)
+	require.NoError(t, f.reader.Flush(ctx, "app", header.GetCreationVersion()))
+	updateSettings := func(settings tenant.Settings) func() error {
+		return func() error {
+			_, err := service.UpdateDatabase(ctx, "app", settings)
+			return err
+		}
+	}
+	createOperatorLogin := func() error {
+		_, err := service.CreateOperatorLogin(ctx, "app")
+		return err
+	}
+	listAccessFields := func(header kv.Header) []any {
+		return []any{string(header.Verifier), string(header.ReadOnlyVerifier), string(header.OperatorVerifier), header.IsSuspended, header.IsDeleteProtected}
+	}
+	changes := []func() error{
+		updateSettings(tenant.Settings{Password: new("replaced")}),
+		updateSettings(tenant.Settings{ReadOnlyPassword: new("read-only")}),
+		updateSettings(tenant.Settings{IsSuspended: new(true)}),
+		updateSettings(tenant.Settings{IsDeleteProtected: new(true)}),
+		createOperatorLogin,
+		func() error { return service.DeleteOperatorLogin(ctx, "app") },
+	}
+	for index, change := range changes {
+		require.NoError(t, change())
+		expected, err := f.GetDatabase(ctx, "app")
+		require.NoError(t, err)
+		target, _ := f.recoverFleet(ClusterRestore{})
+		restored, err := target.GetDatabase(ctx, "app")
+		require.NoError(t, err)
+		require.Equal(t, listAccessFields(expected.Header), listAccessFields(restored.Header), "change %d", index)
+	}
+
+	f.disconnectStore()
+	require.NoError(t, updateSettings(tenant.Settings{RUPerSecond: new(int64(77))})())
+	require.NoError(t, createOperatorLogin(), "a first login revokes nothing")
+	for index, change := range changes {
+		require.ErrorIs(t, change(), kv.ErrHistoryUnavailable, "change %d", index)
+	}
+}
+
 func TestSnapshotsAreAcknowledgedAfterTheirUpload(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, idleInterval)

@@ -6,6 +6,8 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
+	"math"
 	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -88,7 +90,7 @@ func (s *Service) makeHeader(ctx context.Context, name string, settings Settings
 	}, password, err
 }
 
-// UpdateDatabase changes a database's settings.
+// UpdateDatabase changes a database's settings. A change of access takes effect in the cluster even if the backup is unavailable.
 func (s *Service) UpdateDatabase(ctx context.Context, name string, settings Settings) (kv.Header, error) {
 	if !IsValidName(name) {
 		return kv.Header{}, kv.ErrDatabaseNotFound
@@ -104,7 +106,25 @@ func (s *Service) UpdateDatabase(ctx context.Context, name string, settings Sett
 	if err := s.setVerifiers(ctx, name, settings, &update); err != nil {
 		return kv.Header{}, err
 	}
-	return s.cluster.UpdateDatabase(ctx, name, update)
+	header, err := s.cluster.UpdateDatabase(ctx, name, update)
+	if err == nil && (settings.Password != nil || settings.ReadOnlyPassword != nil || settings.IsSuspended != nil || settings.IsDeleteProtected != nil) {
+		err = s.flushAccessChange(ctx, name, header)
+	}
+	return header, err
+}
+
+// flushAccessChange precedes the acknowledgment of a change of access, which a forced recovery or a restore of the fleet must not undo.
+func (s *Service) flushAccessChange(ctx context.Context, name string, header kv.Header) error {
+	err := s.checkHistory(ctx)
+	if errors.Is(err, ErrNoHistory) {
+		return nil
+	} else if err == nil {
+		err = s.options.History.FlushVersion(ctx, name, header.GetCreationVersion(), math.MaxUint64)
+	}
+	if errors.Is(err, kv.ErrHistoryUnavailable) {
+		return fmt.Errorf("the change of database %q has taken effect, but a recovery would undo it: %w", name, err)
+	}
+	return err
 }
 
 // MakeOperatorName returns the user name of a database's operator login. No database has such a name.
@@ -117,7 +137,16 @@ func (s *Service) CreateOperatorLogin(ctx context.Context, name string) (passwor
 	if err != nil {
 		return "", err
 	}
-	return password, s.setOperatorVerifier(ctx, name, verifier)
+	former, err := s.GetDatabase(ctx, name)
+	if err != nil {
+		return "", err
+	}
+	err = s.setOperatorVerifier(ctx, name, verifier)
+	// A first login revokes nothing, and an operator needs it to dump a database whose backup store is lost.
+	if errors.Is(err, kv.ErrHistoryUnavailable) && len(former.Header.OperatorVerifier) == 0 {
+		err = nil
+	}
+	return password, err
 }
 
 // DeleteOperatorLogin deletes a database's operator login, if it has one.
@@ -129,8 +158,11 @@ func (s *Service) setOperatorVerifier(ctx context.Context, name string, verifier
 	if !IsValidName(name) {
 		return kv.ErrDatabaseNotFound
 	}
-	_, err := s.cluster.UpdateDatabase(ctx, name, kv.DatabaseUpdate{OperatorVerifier: &verifier})
-	return err
+	header, err := s.cluster.UpdateDatabase(ctx, name, kv.DatabaseUpdate{OperatorVerifier: &verifier})
+	if err != nil {
+		return err
+	}
+	return s.flushAccessChange(ctx, name, header)
 }
 
 // DeleteDatabase deletes a database for good. It takes effect in the cluster even if the backup is unavailable.

@@ -1,0 +1,16 @@
+# A recovery undid a password change, a suspension and a delete protection
+
+**Found by** an independent tester (a model).
+
+**How it showed.** One node was down, the changes got 200, and the other two nodes were lost at once. After `range recover` the former password logged in again.
+
+**Cause.** A change of the header was acknowledged like a commit, before its upload. A restore of the fleet could undo it likewise.
+
+**Fix.** A request that sets a password, the read-only password, the suspension, the delete protection or the operator login waits until the store has the change, as a snapshot does.
+If the store is unavailable, the change takes effect and the request gets 503. A first operator login is returned even then, because it revokes nothing and is the way to dump a suspended database.
+
+**Not changed.** Budgets do not wait, so that they can be raised during an outage of the store. `ALTER ROLE` and `REVOKE` are commits of SQL, and are lost as others are.
+
+**Cost.** One upload for each such request, which first includes the database's pending changes or base image, and 503 during an outage of the store.
+
+**Tests.** `TestChangesOfAccessAreAcknowledgedAfterTheirUpload`, test/bugs/operations/recover_revives_replaced_password.
