@@ -13,7 +13,7 @@ import (
 
 // openWrittenStores returns the stores of Setting.listWrittenURLs.
 func (c *ClusterStore) openWrittenStores(ctx context.Context, setting Setting) (stores []*Store, _ error) {
-	if err := c.checkFlagURL(setting); err != nil && c.flags.RequiresFlagURL {
+	if err := c.checkRequiredFlagURL(setting); err != nil {
 		return nil, err
 	}
 	for _, url := range setting.listWrittenURLs() {
@@ -24,6 +24,18 @@ func (c *ClusterStore) openWrittenStores(ctx context.Context, setting Setting) (
 		stores = append(stores, store)
 	}
 	return stores, nil
+}
+
+// checkRequiredFlagURL implements Config.RequiresFlagURL. setting may be a proposal, which does not end the requirement.
+func (c *ClusterStore) checkRequiredFlagURL(setting Setting) error {
+	isRequired := c.flags.RequiresFlagURL
+	if isRequired == nil || !isRequired.Load() {
+		return nil
+	} else if current := c.GetSetting(); current.Epoch != 0 && current.Epoch <= setting.Epoch && current.URL == c.getFlagURL() {
+		isRequired.Store(false)
+		return nil
+	}
+	return c.checkFlagURL(setting)
 }
 
 // runInEpoch repeats attempt while it fails because its epoch has ended. The last of stores serves the reads.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/backup/manifest"
@@ -27,8 +28,11 @@ type Config struct {
 	InitialWindow time.Duration
 	// OpenStore opens the stores of a Setting. It defaults to the function of that name.
 	OpenStore func(ctx context.Context, url string) (*Store, error)
-	// IsDisabled makes a node ignore the Setting. RequiresFlagURL makes it use no store while the Setting names another than Store.
-	IsDisabled, RequiresFlagURL bool
+	// IsDisabled makes a node ignore the Setting.
+	IsDisabled bool
+	// RequiresFlagURL, while true, makes a node use no store if the Setting names another than Store. A ClusterStore clears it once
+	// the Setting has named Store. It may be nil.
+	RequiresFlagURL *atomic.Bool
 	// IsBundled means that Store is a directory that is moved, copied and deleted with the data of all nodes.
 	IsBundled bool
 	// IsFormat3Directory reports whether any storage node has used the directory store at path before the Setting. It may be nil.

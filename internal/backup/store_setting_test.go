@@ -119,6 +119,24 @@ func TestEveryStepOfAChangeLeavesOnlyCompleteStoresRestorable(t *testing.T) {
 	require.Zero(t, f.uploader.Load().GetStatistics().GapCount)
 }
 
+func TestRequiredFlagURLEndsOnceTheSettingNamesIt(t *testing.T) {
+	t.Parallel()
+	f, _ := newSettingFixture(t)
+	flagDirectory := t.TempDir()
+	flags := Config{Store: f.openDirectory(flagDirectory), RequiresFlagURL: new(atomic.Bool)}
+	flags.RequiresFlagURL.Store(true)
+	writeMarker := func() error {
+		// A node that reopens its data directory has a new ClusterStore.
+		return NewClusterStore(flags, "first", f.source).makeFencedStore(f.config.Store).writeMarker(t.Context(), restorePrefix+"marker")
+	}
+	require.ErrorContains(t, writeMarker(), "--backup-url")
+	for _, directory := range []string{flagDirectory, t.TempDir()} {
+		require.NoError(t, f.setStore(directory, ChangeByAbandoning))
+		f.runSteps(1)
+		require.NoError(t, writeMarker())
+	}
+}
+
 func TestNodeWithAnEarlierSettingConfirmsNoWrite(t *testing.T) {
 	t.Parallel()
 	for _, method := range []ChangeMethod{ChangeByCopy, ChangeByAbandoning} {

@@ -36,7 +36,7 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	}
 	config.Store, config.Logger = config.Store.SelectCluster(identity.ClusterID), n.logger
 	config.Client = kvclient.New(kvclient.Config{Sender: localFirstSender{Sender: n.router, node: n}, HashKey: identity.HashKey})
-	if n.config.AcceptsOldDisk {
+	if n.config.hasUnstoredRollback.Swap(false) {
 		n.storeRollbackTime(time.Now())
 	}
 	config.AskWitnesses = n.askStoreWitnesses

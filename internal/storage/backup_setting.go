@@ -16,9 +16,7 @@ var getFormat3DirectoryProcedure = control.Procedure[control.None, string]("GetF
 // followBackupSetting replaces the store of the command line by the cluster's.
 func (n *node) followBackupSetting(ctx context.Context, clusterID string) (err error) {
 	flags := n.config.Backup
-	// The operator of a rollback chooses another store to keep the former one unchanged.
-	flags.Logger, flags.RequiresFlagURL = n.logger, n.config.AcceptsOldDisk
-	flags.IsFormat3Directory = n.isFormat3Directory
+	flags.Logger, flags.IsFormat3Directory = n.logger, n.isFormat3Directory
 	flags.SaveLastWrite = func(last backup.LastWrite) error { return saveLastBackupWrite(n.config.FS, n.engine.Directory, last) }
 	if flags.LastWrite, err = loadLastBackupWrite(n.config.FS, n.engine.Directory); err != nil {
 		n.logger.Warn("cannot check whether the backup store is an outdated copy", "file", lastBackupWriteFileName, "error", err)

@@ -12,6 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/placement"
 	"github.com/baltra/baltradb/test/harness"
 )
@@ -27,6 +29,21 @@ func (fs tableCountingFS) Create(path string, category vfs.DiskWriteCategory) (v
 		fs.tableCount.Add(1)
 	}
 	return fs.FS.Create(path, category)
+}
+
+func TestReopeningStoresNoFurtherRollback(t *testing.T) {
+	store, err := backup.OpenStore(t.Context(), t.TempDir())
+	require.NoError(t, err)
+	config, err := Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", AcceptsOldDisk: true, Backup: backup.Config{Store: store}}.applyDefaults()
+	require.NoError(t, err)
+	for _, isFirstOpening := range []bool{true, false} {
+		n := &node{config: config, logger: config.Logger}
+		n.engine, err = engine.Open(engine.Options{Directory: "/store", FS: vfs.NewMem(), Logger: config.Logger})
+		require.NoError(t, err)
+		n.prepareBackup(control.Identity{ClusterID: "first"})
+		require.Equal(t, isFirstOpening, !n.getRecord().RollbackTime.IsZero())
+		require.NoError(t, n.engine.Close())
+	}
 }
 
 func TestUploadsDoNotFlushTheEngine(t *testing.T) {

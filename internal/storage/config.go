@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"strconv"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -77,6 +78,10 @@ type Config struct {
 	SetHealthCheck func(checkHealth func() error)
 	// OnServing is called once the node has joined, and again if it rejoins under a new ID.
 	OnServing func(kv.NodeID, control.Identity)
+
+	// hasUnstoredRollback is AcceptsOldDisk until the node record has its time. Like Backup.RequiresFlagURL, it is shared by all
+	// openings of the data directory in one Run, which are one start for the operator.
+	hasUnstoredRollback *atomic.Bool
 }
 
 // memoryPlan divides a node's memory. A zero size selects the default of its user.
@@ -115,6 +120,10 @@ func (c Config) applyDefaults() (Config, error) {
 		}
 	}
 	c.Logger, c.FS, c.Clock = cmp.Or(c.Logger, slog.Default()), cmp.Or(c.FS, vfs.Default), cmp.Or(c.Clock, clock.System)
+	c.hasUnstoredRollback, c.Backup.RequiresFlagURL = new(atomic.Bool), new(atomic.Bool)
+	c.hasUnstoredRollback.Store(c.AcceptsOldDisk)
+	// The operator of a rollback chooses another store to keep the former one unchanged.
+	c.Backup.RequiresFlagURL.Store(c.AcceptsOldDisk)
 	return c, c.Placement.Validate()
 }
 
