@@ -97,4 +97,4 @@ An empty answer used to count as consent. restored_volume_votes_without_witness 
   A peer whose address another node has taken is the lost minority, so only a disk that is known to be a copy waits for it.
 
 **Cost.** After a power failure of all nodes from which one machine does not return, a cluster without a reachable backup store needs `--accept-old-disk`.
-The proof's case remains where the confirming party has itself heard nothing after the snapshot.
+The proof's case remains where the confirming party has itself heard nothing after the snapshot, which [a later fix](outdated-version-confirms-rolled-back-volume.md) closes for volumes.
