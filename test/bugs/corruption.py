@@ -21,3 +21,14 @@ def corrupt_row(node, body):
             if (offset := table_file.read().find(body[500:520].encode())) >= 0:
                 match_count += os.pwrite(table_file.fileno(), bytes([ord(body[500]) ^ 1]), offset)
     assert match_count > 0
+
+
+def corrupt_large_row(node, body):
+    """Flips one bit in the middle of body, in each table that has it."""
+    pattern, match_count = body[len(body) // 2:][:16], 0
+    for path in glob.glob(node["data_dir"] + "/store/engine/*.sst"):
+        with open(path, "r+b") as table_file:
+            # The keys of rows start with d, unlike those of the change log.
+            if (offset := (content := table_file.read()).find(pattern)) >= 0 and b"d\0\0\0" in content[:1000]:
+                match_count += os.pwrite(table_file.fileno(), bytes([content[offset] ^ 1]), offset)
+    assert match_count > 0, "no table holds the row"

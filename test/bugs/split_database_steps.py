@@ -1,4 +1,5 @@
 """A database of about 16 ranges on five storage nodes."""
+import itertools
 import time
 
 from cluster import Cluster, is_running
@@ -43,3 +44,12 @@ def recover_from_survivor(cluster, survivor, lost_nodes):
         cluster.restart_node(survivor)
     time.sleep(8)
     recover_unavailable_ranges(cluster)
+
+
+def choose_failed_node_ids(ranges):
+    """Returns the two nodes that take the majority from the most ranges, but from at most half and not from home."""
+    def count_lost_ranges(node_ids):
+        is_lost = [set(node_ids) <= set(entry["replica_node_ids"]) for entry in ranges]
+        return 0 if is_lost[0] or sum(is_lost) > len(ranges) / 2 else sum(is_lost)
+    node_ids = max(itertools.combinations(range(1, 6), 2), key=count_lost_ranges)
+    return node_ids if count_lost_ranges(node_ids) >= 2 else None

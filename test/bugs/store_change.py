@@ -4,6 +4,6 @@ import subprocess
 from cluster import BALTRADB, Cluster
 
 
-def set_store(cluster: Cluster, url: str, *flags: str, check: bool = True) -> int:
+def set_store(cluster: Cluster, *arguments: str, check: bool = True) -> int:
     """Returns the exit status once the change is complete."""
-    return subprocess.run([BALTRADB, "backup", "set-store", url, "--data-dir", cluster.directory, *flags], check=check, timeout=180).returncode
+    return subprocess.run([BALTRADB, "backup", "set-store", *arguments, "--data-dir", cluster.directory], check=check, timeout=180).returncode
