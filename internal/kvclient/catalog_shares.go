@@ -19,9 +19,9 @@ func (t *txn) ShareSpan(span keys.Span) {
 	}
 }
 
-// hasUnsentShares reports whether the transaction holds locks, but not all those of ShareSpan.
+// hasUnsentShares reports whether the transaction holds locks or has kv.Statement.SharesCatalog, but lacks a lock of ShareSpan.
 func (t *txn) hasUnsentShares() bool {
-	return t.locks.token != 0 && slices.ContainsFunc(t.locks.deferred.locks, isCatalogShare)
+	return (t.locks.token != 0 || t.locks.statement.SharesCatalog && !t.locks.hasLostReadLocks) && slices.ContainsFunc(t.locks.deferred.locks, isCatalogShare)
 }
 
 func isCatalogShare(lock message.Lock) bool {

@@ -96,6 +96,13 @@ func (t scriptedTxn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.S
 	return t.Txn.LockSpans(ctx, spans, mode, isNoWait)
 }
 
+func (t scriptedTxn) FindMigration(ctx context.Context, spans []keys.Span, shouldWait bool) (bool, error) {
+	if err := t.cluster.runHook(ctx, "FindMigration"); err != nil {
+		return false, err
+	}
+	return t.Txn.FindMigration(ctx, spans, shouldWait)
+}
+
 func (t scriptedTxn) Commit(ctx context.Context) (kv.Version, error) {
 	if err := t.cluster.runHook(ctx, "Commit"); err != nil {
 		return 0, err

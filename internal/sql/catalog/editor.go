@@ -11,6 +11,8 @@ import (
 // Editor derives new catalogs from an existing one. They share all unchanged objects, and
 // catalogs returned earlier stay valid.
 type Editor struct {
+	// OIDFloor applies to AllocateOIDs.
+	OIDFloor OIDFloor
 	current  *Catalog
 	counters counters
 	// temporaryCounters allocates for schema pg_temp. It is zero until its first use.
@@ -42,7 +44,7 @@ func (e *Editor) getCounters(schemaOID OID) *counters {
 // AllocateOIDs returns the first of count consecutive unused OIDs for an object of the given schema.
 func (e *Editor) AllocateOIDs(schemaOID OID, count int) OID {
 	source := e.getCounters(schemaOID)
-	source.nextOID += OID(count)
+	source.nextOID = e.OIDFloor.skipOIDs(source.nextOID) + OID(count)
 	return source.nextOID - OID(count)
 }
 

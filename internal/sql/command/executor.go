@@ -92,6 +92,7 @@ type Executor struct {
 	resetSettings      *settings.Values
 	unnamedCursorCount int
 	activity           activityCache
+	copyDescriptions   copyDescriptions
 	tag                [32]byte
 }
 

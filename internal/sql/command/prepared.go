@@ -23,6 +23,7 @@ import (
 func (e *Executor) Prepare(name, text string, declared compiler.Signature) error {
 	if name == "" {
 		e.Portals.ClosePrepared("")
+		e.copyDescriptions.discardUnnamed()
 	} else if e.Portals.GetPrepared(name) != nil {
 		return sqlstate.Errorf(sqlstate.DuplicatePreparedStatement, `prepared statement "%s" already exists`, name)
 	}
@@ -166,6 +167,7 @@ func (e *Executor) Bind(portalName, statementName string, arguments []compiler.A
 			`bind message supplies %d parameters, but prepared statement "%s" requires %d`,
 			len(arguments), statementName, prepared.ParameterCount)
 	}
+	e.copyDescriptions.discardExecuted(prepared)
 	return e.Portals.AddPortal(portalName, e.AllocatePortal(portalName, portal.Binding{
 		Binding:  compiler.Binding{Statement: source, Signature: prepared.Signature, Arguments: arguments},
 		Prepared: prepared, Formats: formats, IsFirstUse: prepared.IsUnused(),
@@ -178,7 +180,11 @@ func (e *Executor) DescribePrepared(name string) (parameterTypes []*types.Type, 
 	if err != nil {
 		return nil, result, err
 	}
-	return e.describePrepared(described, source, nil)
+	if parameterTypes, result, err = e.describePrepared(described, source, nil); err == nil {
+		e.copyDescriptions.recordDescription(name, described, source, e.environment.Catalog, e.environment.SearchPath)
+		err = e.Runner.RecordDescription(parameterTypes, result.Columns)
+	}
+	return parameterTypes, result, err
 }
 
 // resolvePreparedTypes is resolveParameterTypes that prefers the final types of prepared. It also returns their signature.
@@ -348,7 +354,10 @@ func (e *Executor) executePrepare(source *compiler.Statement, node *pg.PrepareSt
 		}
 	}()
 	// As in PostgreSQL, the result type is fixed from here on.
-	_, _, err := e.DescribePrepared(node.Name)
+	described, body, err := e.findPrepared(node.Name)
+	if err == nil {
+		_, _, err = e.describePrepared(described, body, nil)
+	}
 	isDescribed = err == nil
 	return err
 }

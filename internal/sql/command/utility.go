@@ -191,7 +191,12 @@ func (e *Executor) executeCopy(source *compiler.Statement, node *pg.CopyStmt) (i
 	if err != nil {
 		return 0, err
 	}
-	result, err := exec.Copy(e.environment, options, node)
+	result, err := exec.Copy(e.environment, options, node, func(input exec.CopyInput) error {
+		if err := e.Runner.Client.ExpectInput(input); err != nil {
+			return err
+		}
+		return e.copyDescriptions.checkInput(input, &e.Portals)
+	})
 	e.environment.CatalogObserver.ReadTables(result.Tables)
 	if err != nil {
 		return 0, err

@@ -91,7 +91,7 @@ func execute(environment *exec.Environment, host Host, tag string, run handler) 
 	defer func() {
 		environment.Catalog, environment.IsChangingSchema, environment.ForbidsSchemaChange = before, wasChangingSchema, false
 	}()
-	e := &executor{Environment: environment, host: host, editor: catalog.NewEditor(before), committed: host.GetCommittedCatalog(), tag: tag,
+	e := &executor{Environment: environment, host: host, editor: newEditor(environment), committed: host.GetCommittedCatalog(), tag: tag,
 		lockedIndexes: map[catalog.IndexID]bool{}}
 	if err := run(e); err != nil || e.Catalog == before {
 		return Result{Catalog: before, Tag: e.tag, Notices: e.notices}, err
@@ -111,6 +111,12 @@ func execute(environment *exec.Environment, host Host, tag string, run handler) 
 	return Result{Catalog: e.Catalog, Tag: e.tag, IsSchemaChanged: len(changes) > 0, Notices: e.notices}, e.writeChanges(before, changes)
 }
 
+func newEditor(environment *exec.Environment) *catalog.Editor {
+	editor := catalog.NewEditor(environment.Catalog)
+	editor.OIDFloor = environment.OIDFloor
+	return editor
+}
+
 // runWithNestedChanges calls run, whose functions may execute DDL, and continues from the catalog that they leave. It
 // fails if they have altered one of tables.
 func (e *executor) runWithNestedChanges(tables []*catalog.Table, run func() error) error {
@@ -120,7 +126,7 @@ func (e *executor) runWithNestedChanges(tables []*catalog.Table, run func() erro
 	if err != nil || e.Catalog == e.editor.GetCatalog() {
 		return err
 	}
-	e.editor = catalog.NewEditor(e.Catalog)
+	e.editor = newEditor(e.Environment)
 	for _, table := range tables {
 		if err := e.Catalog.CheckUnaltered(table); err != nil {
 			return err

@@ -20,8 +20,16 @@ type CopyResult struct {
 	Tables []*catalog.Table
 }
 
-// Copy executes COPY FROM STDIN or COPY TO STDOUT over environment.CopyStream.
-func Copy(environment *Environment, options plan.Options, statement *pg.CopyStmt) (CopyResult, error) {
+// CopyInput is how COPY FROM will decode the client's data.
+type CopyInput struct {
+	Table                   *catalog.Table
+	Fields                  []CopyField
+	IsBinary, HasColumnList bool
+}
+
+// Copy executes COPY FROM STDIN or COPY TO STDOUT over environment.CopyStream. The former calls checkInput under the lock of its
+// table, before it reads any data.
+func Copy(environment *Environment, options plan.Options, statement *pg.CopyStmt, checkInput func(CopyInput) error) (CopyResult, error) {
 	if statement.Filename != "" || statement.IsProgram {
 		return CopyResult{}, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied to COPY to or from a file or an external program").
 			WithHint("Anyone can COPY to stdout or from stdin. psql's \\copy command also works for anyone.")
@@ -31,7 +39,7 @@ func Copy(environment *Environment, options plan.Options, statement *pg.CopyStmt
 		return CopyResult{}, err
 	}
 	if statement.IsFrom {
-		return copyFrom(environment, options, statement, format)
+		return copyFrom(environment, options, statement, format, checkInput)
 	}
 	return copyTo(environment, options, statement, format)
 }
@@ -42,16 +50,15 @@ func resolveCopyTarget(options plan.Options, statement *pg.CopyStmt) (*catalog.T
 	if err != nil {
 		return nil, nil, err
 	}
-	isGenerated := func(position int) bool { return definition.Columns[position].Generated != "" }
 	if len(statement.Attlist) == 0 {
-		return definition, slices.DeleteFunc(binder.ListOtherPositions(definition, nil), isGenerated), nil
+		return definition, listDefaultCopyPositions(definition), nil
 	}
 	var positions []int
 	for _, name := range catalog.GetStrings(statement.Attlist) {
 		switch position := definition.FindColumn(name); {
 		case position < 0:
 			return nil, nil, sqlstate.Errorf(sqlstate.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, definition.Name)
-		case isGenerated(position):
+		case definition.Columns[position].Generated != "":
 			return nil, nil, sqlstate.Errorf(sqlstate.InvalidColumnReference, `column "%s" is a generated column`, name).
 				WithDetail("Generated columns cannot be used in COPY.")
 		case slices.Contains(positions, position):
@@ -61,6 +68,10 @@ func resolveCopyTarget(options plan.Options, statement *pg.CopyStmt) (*catalog.T
 		}
 	}
 	return definition, positions, nil
+}
+
+func listDefaultCopyPositions(definition *catalog.Table) []int {
+	return slices.DeleteFunc(binder.ListOtherPositions(definition, nil), func(position int) bool { return definition.Columns[position].Generated != "" })
 }
 
 // resolveColumnSet reports, for each of the copied columns, whether the named FORCE option applies to it.

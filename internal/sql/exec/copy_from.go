@@ -46,7 +46,9 @@ type copyLine struct {
 	text   []byte // Nil if unknown.
 }
 
-func copyFrom(environment *Environment, options plan.Options, statement *pg.CopyStmt, format *copyformat.Options) (result CopyResult, err error) {
+func copyFrom(environment *Environment, options plan.Options, statement *pg.CopyStmt, format *copyformat.Options,
+	checkInput func(CopyInput) error,
+) (result CopyResult, err error) {
 	input := &copyInput{environment: environment, format: format}
 	target, err := input.bind(options, statement)
 	if err != nil {
@@ -81,7 +83,11 @@ func copyFrom(environment *Environment, options plan.Options, statement *pg.Copy
 	if err := lockCopyTarget(environment, target); err != nil {
 		return result, err
 	}
-	source, err := environment.CopyStream.BeginCopyIn(format.Format == copyformat.Binary, len(input.positions))
+	isBinary, fields := format.Format == copyformat.Binary, listCopyFields(input.definition, input.positions)
+	if err := checkInput(CopyInput{Table: input.definition, Fields: fields, IsBinary: isBinary, HasColumnList: len(statement.Attlist) > 0}); err != nil {
+		return result, err
+	}
+	source, err := environment.CopyStream.BeginCopyIn(isBinary, len(input.positions))
 	if err != nil {
 		return result, err
 	}

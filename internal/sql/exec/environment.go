@@ -48,6 +48,8 @@ type Environment struct {
 	ForbidsSchemaChange bool
 	// RewrittenTableOID, unless 0, is the table whose rows that statement is copying. A write to it would be lost.
 	RewrittenTableOID catalog.OID
+	// OIDFloor applies to the objects that DDL creates.
+	OIDFloor catalog.OIDFloor
 	// CheckWritable, if set, rejects the named command in a read-only transaction.
 	CheckWritable func(command string) error
 	// SendNotice sends a notice to the client.

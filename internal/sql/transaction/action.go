@@ -16,8 +16,10 @@ func (r *Runner) RunPortal(p *portal.Portal, options portal.Options) error {
 	wasReplayable := r.record.isReplayable && r.transaction.state != stateFailedBlock
 	err := r.Run(func() error {
 		// The retry scope will end with this step.
-		if r.retryScope.retainedSize+p.GetMemorySize() > maxRetryScopeSize && !options.IsLast && r.needsLocks(false) {
-			return errNeedsLocks
+		if r.retryScope.retainedSize+p.GetMemorySize() > maxRetryScopeSize && !options.IsLast {
+			if err := r.lockBeforeScopeEnd(false); err != nil {
+				return err
+			}
 		}
 		return r.executeStep(current)
 	})
@@ -45,6 +47,7 @@ func (r *Runner) runStatement(execute func(Executor, *portal.Portal, portal.Opti
 	}
 	if err == nil {
 		r.executor.DeliverResult(p)
+		r.storage.disableSchemaAdoption()
 	}
 	return err
 }

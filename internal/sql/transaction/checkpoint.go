@@ -3,6 +3,7 @@ package transaction
 import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/settings"
@@ -25,6 +26,7 @@ type Checkpoint struct {
 	sequences        *exec.SequenceState
 	catalogReadCount int
 	hasQueried       bool
+	abortedOIDFloor  catalog.OIDFloor
 }
 
 // MakeCheckpoint returns the current state. It is valid until the transaction ends or returns to an earlier one.
@@ -32,7 +34,7 @@ func (r *Runner) MakeCheckpoint() Checkpoint {
 	t := &r.transaction
 	created := Checkpoint{
 		state: r.Session.current, isBlock: t.state.isInBlock(), isReadOnly: t.isReadOnly, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
-		savepoints: t.savepoints, sequences: r.sequences.getSnapshot(), catalogReadCount: len(r.catalogReads.oids),
+		savepoints: t.savepoints, sequences: r.sequences.getSnapshot(), catalogReadCount: len(r.catalogReads.oids), abortedOIDFloor: t.abortedOIDFloor,
 		hasQueried: t.hasQueried, createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.AdvisoryLocks.getCounts(),
 	}
 	if r.storage.Txn != nil {
@@ -68,7 +70,9 @@ func (r *Runner) abortSubtransaction(target *Checkpoint) {
 	r.AdvisoryLocks.freeReleasedInScope()
 	restored := *target
 	restored.state.keepCustomNames(r.Session.current.settings)
+	r.transaction.abortedOIDFloor = r.transaction.abortedOIDFloor.Raise(r.retireOIDs(&target.state))
 	r.restoreTransactionalState(&restored)
+	r.typeOIDs.settleDescribedTypes(r.environment.Catalog, false)
 }
 
 // keepCustomNames gives s the custom parameters of aborted. As in PostgreSQL, a rollback leaves them defined and empty.
@@ -86,7 +90,7 @@ func (s *stateVersion) keepCustomNames(aborted *settings.Values) {
 func (r *Runner) rewindTo(target *Checkpoint) {
 	t := &r.transaction
 	r.setSavepoints(target.savepoints)
-	t.hasQueried, t.isCommitting = target.hasQueried, false
+	t.hasQueried, t.isCommitting, t.abortedOIDFloor = target.hasQueried, false, target.abortedOIDFloor
 	r.catalogReads.truncate(target.catalogReadCount)
 	r.sequences.restore(target.sequences)
 	r.portals.DiscardRoutineCursors(target.portalSerial)

@@ -3,6 +3,7 @@ package transaction
 import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -12,6 +13,8 @@ type ClientStream struct {
 	runner *Runner
 	// input is nil unless the retry scope has read from the client.
 	input *keptInput
+	// inputFields are the columns for which the client has encoded input.
+	inputFields []exec.CopyField
 }
 
 // noticeOverhead is the memory of a short notice per byte of its message.

@@ -47,6 +47,9 @@ func (r *Runner) commitEffects() error {
 	}
 	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {
 		r.OpenRetryScope()
+		if r.retryScope.isRestarted && r.execution != executingBatch {
+			r.storage.enableSchemaAdoption()
+		}
 		hasDeferredWork := !r.environment.Deferred.IsEmpty()
 		err := r.Verifier.verifyError(r.finishWrites())
 		if err == nil && hasDeferredWork && !r.storage.HasWrites() {
@@ -181,6 +184,7 @@ func (r *Runner) rollBack(event transactionEvent) {
 	if r.transaction.state != stateIdle {
 		r.portals.DiscardPortals(r.transaction.startSerial)
 	}
+	r.retireOIDs(&r.Session.committed)
 	r.endTransaction(event)
 }
 
@@ -210,6 +214,7 @@ func (r *Runner) releaseTransactionState() {
 	r.AdvisoryLocks.restoreTransactionCounts(nil)
 	r.AdvisoryLocks.freeReleased()
 	r.Session.discardChanges()
+	r.typeOIDs.settleDescribedTypes(r.environment.Catalog, true)
 }
 
 // Fail fails the transaction.

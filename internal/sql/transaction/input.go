@@ -3,6 +3,10 @@ package transaction
 import (
 	"bytes"
 	"io"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // chunkOverhead is the memory of one of keptInput.chunks beyond its bytes.
@@ -14,6 +18,18 @@ type keptInput struct {
 	chunks [][]byte
 	// size is their charge to the meter.
 	size int
+}
+
+// ExpectInput precedes ReadInput. It fails a retry that would decode the kept input for other columns than the first execution.
+func (c *ClientStream) ExpectInput(input exec.CopyInput) error {
+	switch {
+	case c.runner.RetainsPortals():
+	case c.input == nil:
+		c.inputFields = input.Fields
+	case !slices.Equal(c.inputFields, input.Fields):
+		return sqlstate.Errorf(sqlstate.SerializationFailure, `the columns of "%s" have changed during COPY`, input.Table.Name)
+	}
+	return nil
 }
 
 // ReadInput returns the client's input to the running statement. request, which is called at most once for all executions

@@ -63,10 +63,27 @@ func (t *storageTxn) convertToInteractive() error {
 
 // PrepareFlush is the action before the output of an open transaction is sent. isRequested is set if the client awaits it.
 func (r *Runner) PrepareFlush(isRequested bool) error {
-	if r.needsLocks(isRequested) {
-		return errNeedsLocks
+	if err := r.lockBeforeScopeEnd(isRequested); err != nil {
+		return err
 	}
 	return r.Verifier.CheckPostponed()
+}
+
+// lockBeforeScopeEnd precedes the end of the retry scope in an open transaction. One that writes without locks still makes DDL on
+// its objects wait, because that would fail its commit.
+func (r *Runner) lockBeforeScopeEnd(isRequested bool) error {
+	if r.needsLocks(isRequested) {
+		return errNeedsLocks
+	} else if !r.canRestartWithLocks() || !r.storage.mayHaveStoredWrites {
+		return nil
+	}
+	t := &r.storage
+	t.sharesCatalog, t.statement.SharesCatalog = true, true
+	t.DescribeStatement(t.statement)
+	for _, oid := range r.catalogReads.oids {
+		t.shareObject(oid)
+	}
+	return r.Verifier.Check()
 }
 
 // canRestartWithLocks reports whether the transaction, which may write, relies on another execution of its retry scope in place of locks.

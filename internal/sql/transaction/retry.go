@@ -193,5 +193,6 @@ func (y *retry) restartScope(cause error) (err error) {
 	// Unless something has conflicted, the client must see no gap in a sequence.
 	scope.sequenceChanges.rewind(errors.Is(cause, errNeedsLocks) || errors.Is(cause, errHasEffect))
 	r.rewindTo(&scope.start)
+	r.storage.disableSchemaAdoption()
 	return nil
 }

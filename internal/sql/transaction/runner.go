@@ -24,6 +24,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
@@ -74,6 +75,7 @@ type Database struct {
 	// IsOperator is set for the operator's login, whose work another query node would charge to the database.
 	IsOperator     bool
 	transactionIDs advisory.IDAllocator
+	oidFloor       oidFloor
 }
 
 // Executor executes statements for a Runner, which commits between ExecutePortal and DeliverResult.
@@ -140,6 +142,7 @@ type Runner struct {
 	// messageTime is when the message of the running statement was first executed.
 	messageTime int64
 	sequences   sequenceTracker
+	typeOIDs    typeOIDs
 
 	transaction  transaction
 	retryScope   retryScope
@@ -180,6 +183,8 @@ type transaction struct {
 	blockStartCost admission.Cost
 	// lastWriteCounts has the effect count of the last write to each table of a CursorReads, by the prefix of its row keys.
 	lastWriteCounts map[string]int
+	// initialOIDFloor covers the rollbacks before the transaction, and abortedOIDFloor those of its subtransactions.
+	initialOIDFloor, abortedOIDFloor catalog.OIDFloor
 }
 
 // NewRunner returns a runner without a transaction, and installs it in config.Environment.
@@ -257,7 +262,7 @@ func (r *Runner) startTransaction(now time.Time) {
 	if t := &r.transaction; t.state == stateIdle {
 		t.state.apply(eventStart)
 		t.isReadOnly, t.startSerial = r.isReadOnlyByDefault(), r.portals.GetSerial()
-		t.isInitiallyReadOnly = t.isReadOnly
+		t.isInitiallyReadOnly, t.initialOIDFloor = t.isReadOnly, r.getLatestOIDFloor()
 		t.startTime, r.environment.TransactionTime = now, types.TimestampFromTime(now)
 		r.environment.TransactionID = 0
 	}

@@ -33,6 +33,7 @@ func (r *Runner) runSchemaChange(change func(ddl.Host) (ddl.Result, error)) (ddl
 	defer func() {
 		e.Catalog, e.IsChangingSchema, e.ForbidsSchemaChange, e.RewrittenTableOID = previous, wasChanging, wasForbidden, rewrittenOID
 	}()
+	e.OIDFloor = r.transaction.initialOIDFloor.Raise(r.transaction.abortedOIDFloor)
 	return change((*ddlHost)(r))
 }
 

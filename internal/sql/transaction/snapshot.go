@@ -126,3 +126,15 @@ func (t *storageTxn) enableSchemaAdoption() {
 		t.DescribeStatement(t.statement)
 	}
 }
+
+// disableSchemaAdoption precedes the planning of another statement. adoptSchema knows the objects of a plan only once it has started,
+// so it would accept a catalog under which the plan is outdated.
+func (t *storageTxn) disableSchemaAdoption() {
+	if t.statement.AdoptSchema == nil {
+		return
+	}
+	t.statement.AdoptSchema = nil
+	if t.Txn != nil && t.runner.execution != executingBatch {
+		t.DescribeStatement(t.statement)
+	}
+}

@@ -35,6 +35,8 @@ type storageUsage struct {
 	hasUnlockedPatch bool
 	// hasLockedSpans is set by the first LockSpans or LockRecords.
 	hasLockedSpans bool
+	// sharesCatalog is kv.Statement.SharesCatalog for every statement.
+	sharesCatalog bool
 	// isPinned is set while Txn keeps its snapshot and ignores schema changes.
 	isPinned bool
 	// mayHaveWrites is set by the first write or row lock, and mayHaveStoredWrites by the first outside the temporary tables.

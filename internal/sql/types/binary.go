@@ -59,11 +59,19 @@ func (t *Type) AppendBinary(output []byte, d Datum) []byte {
 		record := d.GetRecord()
 		output = appendInt32(output, len(record.Values))
 		for i, field := range record.Type.Fields {
-			output = field.Type.appendBinaryItem(appendInt32(output, field.Type.GetWireOID()), record.Values[i])
+			output = field.Type.appendBinaryItem(appendInt32(output, t.getFieldOID(field.Type)), record.Values[i])
 		}
 		return output
 	}
 	return append(output, d.GetText()...)
+}
+
+// getFieldOID returns the OID that precedes a field of row type t. Drivers compare that of a named row type with pg_attribute.
+func (t *Type) getFieldOID(fieldType *Type) OID {
+	if fieldType.IsNamedByDomain() && !t.Is(AnyRecord) {
+		return fieldType.GetCatalogOID()
+	}
+	return fieldType.GetWireOID()
 }
 
 // appendBinaryItem appends an element or field with its length, which is -1 for NULL.

@@ -1,0 +1,87 @@
+package command
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/compiler"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// Binary COPY data names no types. Drivers choose its encoders from the description of a SELECT of the target table, which they
+// never execute. That description neither waits for a migration nor delays one, so the COPY compares it with the current columns.
+
+const maxCopyDescriptionCount = 8
+
+// copyDescription is a table as of the description of a prepared statement that has not been executed since.
+type copyDescription struct {
+	tableOID      catalog.OID
+	statementName string
+	statementHash uint64
+	fields        []exec.CopyField
+}
+
+// copyDescriptions has at most one entry for each table, oldest first.
+type copyDescriptions []copyDescription
+
+// recordDescription follows the description of prepared, and ignores all but an unfiltered SELECT of one table.
+func (c *copyDescriptions) recordDescription(name string, prepared *portal.Prepared, source *compiler.Statement, current *catalog.Catalog, path catalog.SearchPath) {
+	query := source.Node.GetSelectStmt()
+	if len(query.GetFromClause()) != 1 || query.WhereClause != nil || query.WithClause != nil || prepared.ParameterCount > 0 {
+		return
+	}
+	relation := query.FromClause[0].GetRangeVar()
+	if relation == nil {
+		return
+	}
+	table := current.FindRelation(path, relation.Schemaname, relation.Relname).Table
+	if table == nil || table.OID < catalog.FirstUserOID {
+		return
+	}
+	*c = slices.DeleteFunc(*c, func(entry copyDescription) bool { return entry.tableOID == table.OID })
+	if len(*c) == maxCopyDescriptionCount {
+		*c = slices.Delete(*c, 0, 1)
+	}
+	*c = append(*c, copyDescription{table.OID, strings.Clone(name), prepared.Hash, exec.ListDefaultCopyFields(table)})
+}
+
+// discardExecuted precedes a Bind of prepared.
+func (c *copyDescriptions) discardExecuted(prepared *portal.Prepared) {
+	*c = slices.DeleteFunc(*c, func(entry copyDescription) bool { return entry.statementHash == prepared.Hash })
+}
+
+// discardUnnamed precedes the replacement of the unnamed statement.
+func (c *copyDescriptions) discardUnnamed() {
+	*c = slices.DeleteFunc(*c, func(entry copyDescription) bool { return entry.statementName == "" })
+}
+
+// checkInput fails if the client may have encoded input for other columns.
+func (c copyDescriptions) checkInput(input exec.CopyInput, portals *portal.Registry) error {
+	index := slices.IndexFunc(c, func(entry copyDescription) bool { return entry.tableOID == input.Table.OID })
+	if index < 0 || !input.IsBinary || !c[index].isOpen(portals) || c[index].matchesInput(input) {
+		return nil
+	}
+	return sqlstate.Errorf(sqlstate.FeatureNotSupported, `the columns of "%s" have changed since their description for a binary COPY`, input.Table.Name).
+		WithHint("Prepare the SELECT of the columns again, or reconnect.")
+}
+
+// isOpen reports whether the client can still use the description. The simple query of a COPY closes the unnamed statement itself.
+func (d *copyDescription) isOpen(portals *portal.Registry) bool {
+	prepared := portals.GetPrepared(d.statementName)
+	return d.statementName == "" || prepared != nil && prepared.Hash == d.statementHash
+}
+
+// matchesInput leaves a different number of fields to the input's own validation.
+func (d *copyDescription) matchesInput(input exec.CopyInput) bool {
+	if !input.HasColumnList {
+		commonCount := min(len(d.fields), len(input.Fields))
+		return slices.EqualFunc(d.fields[:commonCount], input.Fields[:commonCount], func(a, b exec.CopyField) bool { return a.TypeHash == b.TypeHash })
+	}
+	return !slices.ContainsFunc(input.Fields, func(copied exec.CopyField) bool {
+		index := slices.IndexFunc(d.fields, func(described exec.CopyField) bool { return described.NameHash == copied.NameHash })
+		return index >= 0 && d.fields[index] != copied
+	})
+}

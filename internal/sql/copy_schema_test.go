@@ -1,0 +1,70 @@
+package sql_test
+
+import (
+	"context"
+	"encoding/binary"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// copyBinaryValue runs a binary COPY of one row with one 8-byte field, and returns its SQLSTATE.
+func copyBinaryValue(t *testing.T, connection *sqltest.Connection, target string, value uint64) string {
+	data := binary.BigEndian.AppendUint64([]byte("PGCOPY\n\xff\r\n\x00\x00\x00\x00\x00\x00\x00\x00\x00\x00\x01\x00\x00\x00\x08"), value)
+	_, err := connection.CopyFrom(t.Context(), strings.NewReader(string(data)+"\xff\xff"), "COPY "+target+" FROM STDIN (FORMAT binary)")
+	return sqltest.GetCode(err)
+}
+
+func TestBinaryCopyRefusesOutdatedDescription(t *testing.T) {
+	for _, name := range []string{"", "columns"} {
+		for _, target := range []string{"reading", "reading (amount)"} {
+			loader, migrator := startMigration(t, "CREATE TABLE reading (amount bigint)")
+			migrator.Run("BEGIN; ALTER TABLE reading ALTER amount TYPE double precision")
+			_, err := loader.Prepare(t.Context(), name, "SELECT amount FROM reading", nil)
+			require.NoError(t, err)
+			migrator.Run("COMMIT")
+			for range 2 {
+				require.Equal(t, "0A000", copyBinaryValue(t, loader, target, 42))
+			}
+			_, err = loader.Prepare(t.Context(), "", "SELECT amount FROM reading", nil)
+			require.NoError(t, err)
+			require.Empty(t, copyBinaryValue(t, loader, target, 0x4045000000000000))
+			require.Equal(t, "42", migrator.Run("SELECT amount FROM reading"))
+		}
+	}
+}
+
+func TestBinaryCopyIgnoresUnrelatedDescription(t *testing.T) {
+	loader, migrator := startMigration(t, "CREATE TABLE reading (amount bigint)")
+	_, err := loader.Prepare(t.Context(), "columns", "SELECT * FROM reading", nil)
+	require.NoError(t, err)
+	migrator.Run("ALTER TABLE reading RENAME amount TO total")
+	require.Empty(t, copyBinaryValue(t, loader, "reading", 42))
+	migrator.Run("ALTER TABLE reading ALTER total TYPE double precision")
+	loader.Run("DEALLOCATE columns")
+	require.Empty(t, copyBinaryValue(t, loader, "reading", 0x4045000000000000))
+	require.Equal(t, "84", migrator.Run("SELECT sum(total) FROM reading"))
+}
+
+func TestRetriedCopyRefusesOtherColumns(t *testing.T) {
+	for migration, expectedCode := range map[string]string{
+		"ALTER TABLE reading ALTER amount TYPE double precision": "40001",
+		"ALTER TABLE reading DROP amount, ADD tax bigint":        "40001",
+		"CREATE INDEX ON reading (amount)":                       "",
+	} {
+		node, cluster := startScriptedNode(t, sql.Options{})
+		url := node.CreateDatabase("shop")
+		loader, migrator := sqltest.Connect(t, url), sqltest.Connect(t, url)
+		migrator.Run("CREATE TABLE reading (amount bigint)")
+		// The deadlock replaces the storage transaction, which releases the COPY's lock as a leader's crash does.
+		cluster.addResults("Commit", sqlstate.Errorf(sqlstate.DeadlockDetected, "injected deadlock"))
+		cluster.addResults("LockSpans", nil)
+		cluster.addHook("LockSpans", func(context.Context) error { migrator.Run(migration); return nil })
+		require.Equal(t, expectedCode, copyBinaryValue(t, loader, "reading", 42), migration)
+	}
+}
