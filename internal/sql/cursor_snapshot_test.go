@@ -1,0 +1,102 @@
+package sql_test
+
+import (
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+const cursorSchema = `CREATE TABLE item (id int PRIMARY KEY, price int, notes text); CREATE TABLE other (id int); INSERT INTO other VALUES (1);
+	INSERT INTO item SELECT id, 1, repeat('x', 1000) FROM generate_series(1, 5000) id`
+
+// fetchRowCount returns the number of rows of a FETCH.
+func fetchRowCount(t *testing.T, connection *sqltest.Connection, fetch string) int {
+	results, err := connection.Exec(t.Context(), fetch).ReadAll()
+	require.NoError(t, err)
+	return len(results[0].Rows)
+}
+
+func TestCursorKeepsSnapshotOfDeclaration(t *testing.T) {
+	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
+		for _, between := range []string{"SELECT", "FETCH 10 FROM items", "SELECT count(*) FROM other"} {
+			reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT * FROM item ORDER BY id")
+			writer.Run("INSERT INTO item VALUES (6000)")
+			fetchedCount := fetchRowCount(t, reader, "FETCH 10 FROM items")
+			writer.Run("INSERT INTO item VALUES (6001)")
+			if rowCount := fetchRowCount(t, reader, between); rowCount > 1 {
+				fetchedCount += rowCount
+			}
+			require.Equal(t, 5000, fetchedCount+fetchRowCount(t, reader, "FETCH ALL FROM items"), between)
+			reader.Run("COMMIT")
+			writer.Run("DELETE FROM item WHERE id > 5000")
+		}
+	})
+}
+
+func TestBlockLocksTheRowsOfItsCursor(t *testing.T) {
+	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
+		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT price FROM item WHERE id <= 2")
+		writer.Run("UPDATE item SET price = 2 WHERE id = 3")
+		require.Equal(t, "1", reader.Run("FETCH 1 FROM items"))
+		reader.Run("UPDATE other SET id = 2")
+		writer.Run("SET lock_timeout = 20")
+		require.Equal(t, "55P03", writer.TryRun("UPDATE item SET price = 2 WHERE id = 1"))
+		reader.Run("COMMIT")
+	})
+}
+
+func TestBlockCannotWriteAfterFetchingChangedRow(t *testing.T) {
+	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
+		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT price FROM item WHERE id <= 2")
+		writer.Run("UPDATE item SET price = 2 WHERE id = 1")
+		require.Equal(t, "1", reader.Run("FETCH 1 FROM items"))
+		require.Equal(t, "40001", reader.TryRun("UPDATE item SET price = 1 + 10 WHERE id = 1"))
+	})
+}
+
+func TestBlockSeesLatestCommitsAfterClosingCursor(t *testing.T) {
+	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
+		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT * FROM item; FETCH 1 FROM items")
+		writer.Run("UPDATE other SET id = 2")
+		reader.Run("CLOSE items")
+		require.Equal(t, "2", reader.Run("SELECT id FROM other"))
+	})
+}
+
+func TestDeclaredCursorOutlivesSchemaChange(t *testing.T) {
+	reader, migrator := startMigration(t, "")
+	reader.Run("BEGIN; DECLARE rows CURSOR FOR SELECT * FROM live")
+	finishMigration := startStatement(t, migrator, "ALTER TABLE live ADD color text")
+	require.Equal(t, 100, fetchRowCount(t, reader, "FETCH ALL FROM rows"))
+	reader.Run("COMMIT")
+	require.Empty(t, finishMigration())
+}
+
+func TestCursorsBesideTransfersAreSerializable(t *testing.T) {
+	const schema = "CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account SELECT generate_series(1, 4), 100"
+	forEachLayout(t, schema, func(t *testing.T, reader, writer *sqltest.Connection) {
+		var transfers sync.WaitGroup
+		defer transfers.Wait()
+		transfers.Go(func() {
+			for range 200 {
+				assert.Empty(t, writer.TryRun("UPDATE account SET balance = balance + CASE id WHEN 1 THEN 1 ELSE -1 END WHERE id IN (1, 4)"))
+			}
+		})
+		for range 50 {
+			reader.Run("BEGIN")
+			reader.Run("DECLARE head CURSOR FOR SELECT sum(balance) FROM account WHERE id <= 2")
+			reader.Run("DECLARE tail CURSOR FOR SELECT sum(balance) FROM account WHERE id > 2")
+			tailSum, headSum := reader.Run("FETCH 1 FROM tail"), reader.Run("FETCH 1 FROM head")
+			require.Equal(t, "400", reader.Run("SELECT "+headSum+" + "+tailSum))
+			// This write changes no balance unless tailSum is outdated.
+			require.Contains(t, []string{"", "40001", "40P01"}, reader.TryRun("UPDATE account SET balance = "+tailSum+" - 100 WHERE id = 4"))
+			reader.Run("COMMIT")
+		}
+		transfers.Wait()
+		require.Equal(t, "{300,100,100,-100}", reader.Run("SELECT array_agg(balance ORDER BY id) FROM account"))
+	})
+}
