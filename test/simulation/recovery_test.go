@@ -27,17 +27,20 @@ func TestRangeRecovery(t *testing.T) {
 			c.waitUntilReplicated()
 			replicatedTime := time.Now()
 			var checkOpenBlocks func()
+			var restorableTime time.Time
 			lostNodes := c.destroyMajority(func() {
 				stopClients()
 				checkOpenBlocks = c.openReadOnlyBlocks(ledgers)
+				restorableTime = c.readRestorableTime()
 			})
-			c.recoverRanges()
+			reported := c.recoverRanges()
 			checkOpenBlocks()
 			for _, lost := range lostNodes {
 				lost.ReplaceDisk(vfs.NewCrashableMem())
 				c.startNode(lost)
 			}
 			c.waitUntilReplicated()
+			c.deleteSuspendedLedgers(ledgers, reported, restorableTime)
 			c.checkRecoveredLedgers(ledgers, replicatedTime)
 		}
 		stopClients := ledgers.startClients()
@@ -93,8 +96,12 @@ func (c *cluster) openReadOnlyBlocks(ledgers *ledgerWorkload) (check func()) {
 	}
 }
 
-// recoverRanges repeats `baltradb range recover` until every range has a leader.
-func (c *cluster) recoverRanges() {
+// recoverRanges repeats `baltradb range recover` until every range has a leader, and returns the databases of the reports.
+func (c *cluster) recoverRanges() (reported []adminapi.RecoveredDatabase) {
+	var reportedVersion uint64
+	if earlier, err := c.client.Admin.GetRecovery(context.Background()); err == nil {
+		reportedVersion = earlier.Version
+	}
 	const failureDetectionTime = 15 * time.Second
 	time.Sleep(failureDetectionTime)
 	c.retryUntilSuccess("the recovery of every range", func(ctx context.Context) error {
@@ -108,9 +115,38 @@ func (c *cluster) recoverRanges() {
 		}
 		if status, err := c.client.Admin.GetRecovery(ctx); err == nil && !status.Finished {
 			return fmt.Errorf("the plan has not finished: %s", status.LastError)
+		} else if err == nil && status.Version > reportedVersion {
+			c.logger.Info("a recovery has finished", "databases", fmt.Sprintf("%+v", status.Databases), "defects", status.BackupDefects)
+			reported, reportedVersion = append(reported, status.Databases...), status.Version
 		}
 		return lastError
 	})
+	return reported
+}
+
+// readRestorableTime returns restorable_through, or c.historyStartTime, an earlier value of it, while that is unknown.
+func (c *cluster) readRestorableTime() time.Time {
+	status, err := c.client.Admin.GetBackupStatus(context.Background())
+	if err != nil || status.RestorableThrough == nil {
+		return c.historyStartTime
+	}
+	return *status.RestorableThrough
+}
+
+// deleteSuspendedLedgers accepts a suspension only for a database without an upload: it was created after restorableTime, and no
+// request on it has waited for the backup store. Its rows may hold parts of transactions, so it is deleted.
+func (c *cluster) deleteSuspendedLedgers(ledgers *ledgerWorkload, reported []adminapi.RecoveredDatabase, restorableTime time.Time) {
+	for _, model := range ledgers.listLedgers() {
+		index := slices.IndexFunc(reported, func(database adminapi.RecoveredDatabase) bool {
+			return database.Name == model.name && database.Outcome == "suspended"
+		})
+		if index < 0 {
+			continue
+		} else if max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime)) > model.deletionIndex {
+			c.reportViolation("the recovery has suspended database %s, which had an upload: %s", model.name, reported[index].Reason)
+		}
+		c.requireNoError(c.deleteLedger(model), "delete the suspended database "+model.name)
+	}
 }
 
 // checkRecoveredLedgers allows each database to lose the changes after replicatedTime, except its deletion.
