@@ -113,7 +113,7 @@ func (c *listRangesCommand) Run(ctx context.Context, client *adminapi.Client) (e
 	if err != nil {
 		return err
 	}
-	return c.printRanges(slices.DeleteFunc(ranges, func(listed adminapi.Range) bool { return c.Unavailable && listed.LeaderNodeID != 0 }))
+	return c.printRanges(slices.DeleteFunc(ranges, func(listed adminapi.Range) bool { return c.Unavailable && listed.LeaderNodeID != 0 && !listed.Fenced }))
 }
 
 func (f outputFlags) printRanges(ranges []adminapi.Range) error {

@@ -176,6 +176,7 @@ func convertRange(info control.Range) adminapi.Range {
 	return adminapi.Range{
 		RangeID:        uint64(info.Descriptor.RangeID),
 		LeaderNodeID:   uint64(info.LeaderNodeID),
+		Fenced:         info.IsFenced,
 		ReplicaNodeIDs: voterIDs,
 		SizeBytes:      info.SizeBytes,
 		DatabaseCount:  info.DatabaseCount,

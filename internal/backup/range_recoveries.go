@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -75,4 +76,29 @@ func (c *Config) listRecentGaps(ctx context.Context, index []message.Extent, max
 		}
 	}
 	return gaps, err
+}
+
+// makeLostNodePrefix is followed by a recovery's version in the name of an empty object.
+func (s *Store) makeLostNodePrefix(nodeID kv.NodeID) string {
+	return fmt.Sprintf("%slost/%d/", s.makeRollbackPrefix(), nodeID)
+}
+
+// RecordLostNodes records that the recovery with version has declared nodeIDs lost. It needs clusterconfig.RecoveryFenceVersion.
+func (s *Store) RecordLostNodes(ctx context.Context, version kv.Version, nodeIDs []kv.NodeID) error {
+	for _, nodeID := range nodeIDs {
+		if err := s.writeMarker(ctx, fmt.Sprint(s.makeLostNodePrefix(nodeID), uint64(version))); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// LoadLostVersion returns the version of the last recovery that has declared a node lost, or zero.
+func (s *Store) LoadLostVersion(ctx context.Context, nodeID kv.NodeID) (lostVersion kv.Version, err error) {
+	err = s.visitNames(ctx, s.makeLostNodePrefix(nodeID), func(listed listedKey) bool {
+		version, _ := strconv.ParseInt(listed.name, 10, 64)
+		lostVersion = max(lostVersion, kv.Version(version))
+		return true
+	})
+	return lostVersion, err
 }

@@ -80,6 +80,8 @@ type ClusterStore struct {
 	fetchLimiter *rate.Limiter
 	// storesByURL holds a *Store for each URL that has been used.
 	storesByURL sync.Map
+	// discovered is the last result of DiscoverSetting. It applies while no replicated Setting has reached its epoch.
+	discovered atomic.Pointer[Setting]
 	// lastWrite is nil until it replaces flags.LastWrite.
 	lastWrite atomic.Pointer[LastWrite]
 }
@@ -128,7 +130,11 @@ func (c *ClusterStore) makeFencedStore(template *Store) *Store {
 
 // GetSetting makes no request.
 func (c *ClusterStore) GetSetting() Setting {
-	return SettingKey.Get(c.source.Cache.GetSettings().Merge(c.fetched.GetSettings()))
+	setting := SettingKey.Get(c.source.Cache.GetSettings().Merge(c.fetched.GetSettings()))
+	if discovered := c.discovered.Load(); discovered != nil && discovered.Epoch > setting.Epoch {
+		return *discovered
+	}
+	return setting
 }
 
 // getEffectiveSetting has the URL of the command line, and no epoch, until the cluster has a Setting.

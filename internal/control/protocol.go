@@ -86,6 +86,8 @@ type ReplicaReport struct {
 	IsCorrupt bool `json:",omitempty"`
 	// IsSuspended means that the replica's disk is old, so that only a forced recovery can use it.
 	IsSuspended bool `json:",omitempty"`
+	// IsFenced means that the node redirects the requests of some of the range's databases, because of a forced recovery.
+	IsFenced bool `json:",omitempty"`
 	// IsWithheld means that the disk is old or an unchecked copy, so the node creates no replica.
 	IsWithheld bool `json:",omitempty"`
 }

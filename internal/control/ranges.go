@@ -34,7 +34,9 @@ type Range struct {
 	LiveReplicaCount, TargetReplicaCount int
 	SizeBytes, DatabaseCount             int64
 	// HasSizes means that a replica reported SizeBytes and DatabaseCount. Otherwise only the range map knows the range.
-	HasSizes   bool
+	HasSizes bool
+	// IsFenced is ReplicaReport.IsFenced.
+	IsFenced   bool
 	voterCount int
 	// followerCount is the number of voters that answered and follow a leader.
 	followerCount int
@@ -44,7 +46,9 @@ type Range struct {
 }
 
 // isServing includes a range whose leader reaches its followers but not this client, because they relay requests.
-func (r Range) isServing() bool { return r.LeaderNodeID != 0 || 2*r.followerCount > r.voterCount }
+func (r Range) isServing() bool {
+	return !r.IsFenced && (r.LeaderNodeID != 0 || 2*r.followerCount > r.voterCount)
+}
 
 func (r Range) hasLiveMajority() bool { return 2*r.LiveReplicaCount > r.voterCount }
 
@@ -169,7 +173,7 @@ func addUnlistedSpans(ranges []Range, replies map[kv.NodeID][]ReplicaReport, spa
 }
 
 func makeRange(report ReplicaReport, isFromLeader bool, replies map[kv.NodeID][]ReplicaReport) Range {
-	result := Range{Descriptor: report.Descriptor, SizeBytes: report.SizeBytes, DatabaseCount: report.DatabaseCount}
+	result := Range{Descriptor: report.Descriptor, SizeBytes: report.SizeBytes, DatabaseCount: report.DatabaseCount, IsFenced: report.IsFenced}
 	for _, replica := range report.Descriptor.Replicas {
 		if !replica.IsLearner {
 			result.voterCount++

@@ -64,7 +64,7 @@ func summarizeRanges(ranges []Range) Status {
 		if listed.LiveReplicaCount-listed.laggingCount < listed.TargetReplicaCount {
 			status.UnderReplicatedRangeCount++
 		}
-		if listed.LeaderNodeID == 0 {
+		if listed.LeaderNodeID == 0 || listed.IsFenced {
 			status.UnavailableRangeCount++
 		}
 	}

@@ -46,18 +46,23 @@ type Step struct {
 	// RangeID is that of the range that starts at Span.Start, or zero if it needs a new one.
 	RangeID kv.RangeID
 	Source  Source
+	// UncommittedVersions are the ascending versions of the source's log entries above Source.Version. The step applies them, but
+	// another leader may have replaced them.
+	UncommittedVersions []kv.Version `json:",omitempty"`
 }
 
 // Source identifies a node's copy of some keys. The zero value is none, which gives an empty range.
 type Source struct {
 	RangeID kv.RangeID
-	// Version bounds the commits that the copy has of the databases whose home it is.
+	// Version is that of the last log entry that the copy knows to be committed. It has every commit up to that version.
 	Version      kv.Version
 	IsCheckpoint bool `json:",omitempty"`
+	// IsCorrupt means that the step keeps only the rows outside the replica's corrupt blocks, which may be outdated or incomplete.
+	IsCorrupt bool `json:",omitempty"`
 }
 
 // IsReplica reports whether the step keeps the keys of its node's replica.
-func (s Source) IsReplica() bool { return s.RangeID != 0 && !s.IsCheckpoint }
+func (s Source) IsReplica() bool { return s.RangeID != 0 && !s.IsCheckpoint && !s.IsCorrupt }
 
 // ListSteps returns those of one node.
 func (p *Plan) ListSteps(nodeID kv.NodeID) []Step {
@@ -94,11 +99,35 @@ func (p *Plan) GetSurvivingVersion(databasePrefix []byte) kv.Version {
 	return version
 }
 
+// ListAllSteps includes the inherited ones.
+func (p *Plan) ListAllSteps() []Step { return slices.Concat(p.InheritedSteps, p.Steps) }
+
+// LacksVersion reports whether the home of a database may lack a commit up to savedVersion. A later version in its log is no proof of
+// the contrary, because a deposed leader appends those without the entries of its successor.
+func (p *Plan) LacksVersion(databasePrefix []byte, savedVersion kv.Version) bool {
+	lacksVersion := func(step Step) bool {
+		return step.Span.Contains(databasePrefix) && step.Source.Version < max(savedVersion, 1) && !slices.Contains(step.UncommittedVersions, savedVersion)
+	}
+	return slices.ContainsFunc(p.InheritedSteps, lacksVersion) || slices.ContainsFunc(p.Steps, lacksVersion)
+}
+
+// ListNewerSpans returns the parts of span whose surviving keys may have a commit above savedVersion.
+func (p *Plan) ListNewerSpans(span keys.Span, savedVersion kv.Version) []keys.Span {
+	var olderSpans []keys.Span
+	for _, step := range p.ListAllSteps() {
+		if step.Span.Overlaps(span) && step.Source.Version <= savedVersion &&
+			!slices.ContainsFunc(step.UncommittedVersions, func(version kv.Version) bool { return version > savedVersion }) {
+			olderSpans = append(olderSpans, step.Span)
+		}
+	}
+	return span.Subtract(olderSpans)
+}
+
 // ListFencedSpans returns the keys of every affected database, as disjoint spans in key order. They serve only the recovery until
 // the plan has ended.
 func (p *Plan) ListFencedSpans() []keys.Span {
 	var spans []keys.Span
-	for _, step := range slices.Concat(p.InheritedSteps, p.Steps) {
+	for _, step := range p.ListAllSteps() {
 		spans = append(spans, widenToDatabases(step.Span))
 	}
 	return keys.DatabasesSpan.Subtract(keys.DatabasesSpan.Subtract(spans))
@@ -117,7 +146,7 @@ func widenToDatabases(span keys.Span) keys.Span {
 
 // ListSplitDatabases returns the sorted names of the databases of which a step has only a part. Their ranges may end at different commits.
 func (p *Plan) ListSplitDatabases() (names []string) {
-	for _, step := range slices.Concat(p.InheritedSteps, p.Steps) {
+	for _, step := range p.ListAllSteps() {
 		for _, key := range [][]byte{step.Span.Start, step.Span.End} {
 			if keys.IsInsideDatabase(key) {
 				names = append(names, keys.GetDatabaseName(keys.GetDatabasePrefix(key)))
@@ -146,7 +175,7 @@ type DatabaseReport struct {
 	Outcome Outcome
 	// RestorePoint is the time of the last commit of a restored database.
 	RestorePoint time.Time `json:",omitzero"`
-	// CopyName is the suspended database with the replaced rows, if those had commits that the backup lacks.
+	// CopyName is the suspended database with the replaced rows, if those may have commits that the backup lacks.
 	CopyName string `json:",omitempty"`
 	// Reason says why the database was not restored.
 	Reason string `json:",omitempty"`
@@ -156,7 +185,7 @@ type DatabaseReport struct {
 type Report struct {
 	// Databases is sorted by name.
 	Databases []DatabaseReport
-	// BackupDefects describes the parts of the backup in which further databases may be missing.
+	// BackupDefects describes the parts of the backup, or the keys without a copy, in which further databases may be missing.
 	BackupDefects []string `json:",omitempty"`
 }
 

@@ -16,14 +16,17 @@ import (
 type Copy struct {
 	Descriptor   *kv.RangeDescriptor
 	IsCheckpoint bool `json:",omitempty"`
-	// Version is Source.Version.
+	// Version is Source.Version, and UncommittedVersions is that of a Step.
 	Version                   kv.Version
+	UncommittedVersions       []kv.Version `json:",omitempty"`
 	LastLogTerm, LastLogIndex uint64
 	IsLeader                  bool `json:",omitempty"`
 	// IsSuspended means that the replica has valid keys but no vote.
 	IsSuspended bool `json:",omitzero"`
 	// CorruptSpans cover the unreadable or arbitrary keys. The copy is a source only for the databases outside them.
 	CorruptSpans []keys.Span `json:",omitempty"`
+	// IsSalvageable means that the copy can be a source with Source.IsCorrupt for the other databases.
+	IsSalvageable bool `json:",omitempty"`
 }
 
 // ListCorruptDatabases returns the copy's keys of each database that overlaps CorruptSpans.
@@ -239,7 +242,8 @@ func (p *planner) planSegment(index int) error {
 		step.RangeID = part.newest.RangeID
 	}
 	if source, exists := chooseSource(part); exists {
-		step.NodeID, step.Source = source.nodeID, Source{RangeID: source.Descriptor.RangeID, Version: source.Version, IsCheckpoint: source.IsCheckpoint}
+		step.NodeID, step.UncommittedVersions = source.nodeID, source.UncommittedVersions
+		step.Source = Source{RangeID: source.Descriptor.RangeID, Version: source.Version, IsCheckpoint: source.IsCheckpoint, IsCorrupt: source.isCorruptIn(part.span)}
 	} else if keys.DatabasesSpan.Overlaps(part.span) && !p.Nodes[p.plan.CoordinatorID].HasBackupStore && !p.SkipsRestore {
 		return fmt.Errorf("no replica of key %x answers, and the cluster has no backup store; --skip-restore gives up its databases", part.span.Start)
 	} else if step.NodeID = p.chooseEmptyRangeNode(part); step.NodeID == 0 {
@@ -268,10 +272,16 @@ func (p *planner) isServingVoter(held locatedCopy) bool {
 	return isMember && !member.IsLearner && current.RangeID == held.Descriptor.RangeID && !held.IsSuspended && !held.IsCheckpoint && p.canServe(current)
 }
 
+func (c Copy) isCorruptIn(span keys.Span) bool {
+	return slices.ContainsFunc(c.ListCorruptDatabases(), span.Overlaps)
+}
+
+// chooseSource prefers an intact copy to a more advanced corrupt one. The system range never continues from a corrupt one.
 func chooseSource(part segment) (source locatedCopy, exists bool) {
-	copies := slices.DeleteFunc(slices.Clone(part.copies), func(held locatedCopy) bool {
-		return slices.ContainsFunc(held.ListCorruptDatabases(), part.span.Overlaps)
-	})
+	copies := slices.DeleteFunc(slices.Clone(part.copies), func(held locatedCopy) bool { return held.isCorruptIn(part.span) })
+	if len(copies) == 0 && keys.DatabasesSpan.Overlaps(part.span) {
+		copies = slices.DeleteFunc(slices.Clone(part.copies), func(held locatedCopy) bool { return !held.IsSalvageable })
+	}
 	if len(copies) == 0 {
 		return source, false
 	}

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
@@ -20,6 +22,8 @@ import (
 )
 
 // This file is a survivor's part in a recovery.Plan: its survey, and its steps.
+
+const sourceVerificationTimeout = control.CallTimeout / 4
 
 // awaitResult returns what start passes to its callback, unless ctx ends first.
 func awaitResult[T any](ctx context.Context, start func(done func(T))) (result T, err error) {
@@ -37,7 +41,7 @@ func (n *node) handleSurvey(ctx context.Context, _ control.None) (recovery.NodeS
 	record, store := n.getRecord(), n.getBackupStore()
 	state := clusterconfig.RecoveryKey.Get(record.Settings)
 	survey := recovery.NodeSurvey{
-		VersionClock: max(n.GetVersionClock(), n.estimateVersionClock()), AcceptsRanges: n.store.IsServing() && !record.IsDraining,
+		VersionClock: max(n.GetVersionClock(), n.estimateVersionClock(), record.LostVersion), AcceptsRanges: n.store.IsServing() && !record.IsDraining,
 		HasBackupStore: store != nil, LostNodeIDs: state.LostNodeIDs, FinishedVersion: state.FinishedVersion, Plan: record.RecoveryPlan,
 	}
 	// handlePrepareRecovery reports a failure, if the plan needs this node.
@@ -47,20 +51,28 @@ func (n *node) handleSurvey(ctx context.Context, _ control.None) (recovery.NodeS
 	}
 	var copies []recovery.Copy
 	listError, err := awaitResult(ctx, func(done func(error)) {
-		n.store.VisitCopies(func(held recovery.Copy, state []byte) {
-			watermarks := mvcc.DecodeWatermarks(state)
-			held.Version = watermarks.GetMaxVersion()
+		n.store.VisitCopies(func(held recovery.Copy, states replica.CopyStates) {
+			held.Version, held.IsSuspended = max(1, mvcc.DecodeMaxVersion(states.Committed)), held.IsSuspended || record.isLost()
+			for _, state := range states.Uncommitted {
+				held.UncommittedVersions = append(held.UncommittedVersions, mvcc.DecodeMaxVersion(state))
+			}
 			copies = append(copies, held)
 		}, done)
 	})
 	if err != nil {
 		return survey, err
 	}
-	survey.Copies = copies
+	for _, held := range copies {
+		survey.VersionClock = slices.Max(append([]kv.Version{survey.VersionClock}, held.UncommittedVersions...))
+		if !n.settings.IsActive(clusterconfig.RecoveryFenceVersion) {
+			held.UncommittedVersions, held.IsSalvageable = nil, false
+		}
+		survey.Copies = append(survey.Copies, held)
+	}
 	return survey, listError
 }
 
-// listEarlierRecoveries includes those whose survivors are lost.
+// listEarlierRecoveries includes those whose survivors are lost. It first follows a change of the store that this node has missed.
 func (n *node) listEarlierRecoveries(ctx context.Context) ([]backup.RangeRecovery, error) {
 	store := n.getBackupStore()
 	if store == nil {
@@ -68,12 +80,17 @@ func (n *node) listEarlierRecoveries(ctx context.Context) ([]backup.RangeRecover
 	}
 	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout/2)
 	defer cancel()
+	if err := n.storeCoordinator.DiscoverSetting(ctx); err != nil {
+		return nil, err
+	}
 	return store.ListRangeRecoveries(ctx)
 }
 
 func (n *node) handlePrepareRecovery(ctx context.Context, plan *recovery.Plan) (control.None, error) {
 	earlierRecoveries, err := n.listEarlierRecoveries(ctx)
 	switch {
+	case errors.Is(err, backup.ErrSealedStore):
+		err = fmt.Errorf("node %d: %w", n.id, err)
 	case err != nil:
 		err = n.makeStoreError("list the earlier recoveries", err)
 	case slices.ContainsFunc(earlierRecoveries, func(earlier backup.RangeRecovery) bool { return earlier.Version >= plan.Version }):
@@ -81,9 +98,29 @@ func (n *node) handlePrepareRecovery(ctx context.Context, plan *recovery.Plan) (
 	case plan.Version > mvcc.MaxVersion/2:
 		err = fmt.Errorf("the recovery would continue at version %d, above the limit of %d; check the storage nodes' wall clocks", plan.Version, mvcc.MaxVersion/2)
 	default:
-		_, err = n.prepareSteps(ctx, plan.ListSteps(n.id))
+		if _, err = n.prepareSteps(ctx, plan.ListSteps(n.id)); err == nil {
+			err = n.verifySources(ctx, plan.ListSteps(n.id))
+		}
 	}
 	return control.None{}, err
+}
+
+// verifySources reads the rows of the replicas that steps take for intact, for up to sourceVerificationTimeout. It fails if it finds
+// corruption that the next survey will report.
+func (n *node) verifySources(ctx context.Context, steps []recovery.Step) error {
+	ctx, cancel := context.WithTimeout(ctx, sourceVerificationTimeout)
+	defer cancel()
+	for _, step := range steps {
+		if step.Source.IsReplica() && n.hasCorruptRow(ctx, step.Span) && (n.store.IsDamaged(step.Span) || !n.store.IsDamaged(keys.ClusterSpan)) {
+			return fmt.Errorf("node %d has found a corrupt block in range %d; repeat the command", n.id, step.Source.RangeID)
+		}
+	}
+	return nil
+}
+
+// hasCorruptRow makes the store locate the corruption. It returns false once ctx is done.
+func (n *node) hasCorruptRow(ctx context.Context, span keys.Span) bool {
+	return pebble.IsCorruptionError(mvcc.IterateSpace(n.engine.DB, keys.DataSpace, span, func(_, _ []byte) (bool, error) { return ctx.Err() == nil, nil }))
 }
 
 // prepareSteps has no effect. It returns the databases whose deletion the sources of steps have missed.
@@ -116,7 +153,10 @@ func (n *node) handleApplyRecovery(ctx context.Context, version kv.Version) (non
 		return none, err
 	}
 	for _, step := range steps {
-		if err := n.recordStep(ctx, plan, step); err != nil {
+		// A node that has restarted since the survey must locate the corrupt blocks again.
+		if step.Source.IsCorrupt && !n.store.IsDamaged(keys.ClusterSpan) && n.hasCorruptRow(ctx, step.Span) {
+			return none, fmt.Errorf("node %d is locating a corrupt block in range %d", n.id, step.Source.RangeID)
+		} else if err := n.recordStep(ctx, plan, step); err != nil {
 			return none, err
 		}
 	}

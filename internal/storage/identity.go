@@ -45,6 +45,8 @@ type nodeRecord struct {
 	HasSavedDiskVersion bool `json:",omitempty"`
 	// RollbackTime is that of a start with Config.AcceptsOldDisk or after the rollback of an upgrade, until the backup has recorded it.
 	RollbackTime time.Time `json:",omitzero"`
+	// LostVersion is that of the last recovery in whose record in the backup store the node has found itself as lost.
+	LostVersion kv.Version `json:",omitzero"`
 	// StartCount is membership.Member.StartCount.
 	StartCount uint64
 	// VersionClockOrigin is the earliest wall time at which the version clock seems to have been zero.

@@ -181,7 +181,7 @@ func (n *node) measureServedRanges() (share float64, boundsChecksum int64) {
 		return int64(crc32.ChecksumIEEE(key))
 	}
 	for _, status := range n.store.ListRanges(keys.DatabasesSpan) {
-		if status.LeaderNodeID == n.id && !status.IsQuarantined {
+		if status.LeaderNodeID == n.id && !status.IsQuarantined && !n.overlapsFence(status.Descriptor.Span) {
 			share += keys.GetHashShare(status.Descriptor.Span)
 			boundsChecksum += hashBound(status.Descriptor.Span.End) - hashBound(status.Descriptor.Span.Start)
 		}

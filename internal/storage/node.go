@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/control"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
@@ -102,8 +103,12 @@ type node struct {
 
 	// probedReplicas is the result of probeReplicas in the current obsoleteCheckInterval, or nil.
 	probedReplicas atomic.Pointer[replicaGenerations]
-	// fence is nil unless record has a RecoveryPlan.
-	fence atomic.Pointer[recoveryFence]
+	// fencedSpans are disjoint and in key order. updateFence derives them from record.
+	fencedSpans atomic.Pointer[[]keys.Span]
+	// lastActiveTime is the last time of config.Clock before which the node has no unchecked pause.
+	lastActiveTime atomic.Int64
+	// lastRecoveryError is recovery.Status.LastError.
+	lastRecoveryError atomic.Value
 
 	// These are set by startServing.
 	id               kv.NodeID
@@ -239,7 +244,8 @@ func (n *node) startServing(ctx context.Context) (err error) {
 
 	n.endpoint.Handle(rpc.MethodRaft, func(request rpc.Request) { n.store.Receive(request.GetSourceNodeID(), request.Payload) })
 	n.endpoint.HandleExit(n.store.ReportExit)
-	n.raiseFence(record.RecoveryPlan)
+	n.updateFence(&record)
+	n.lastActiveTime.Store(int64(n.config.Clock.Now()))
 	n.store.Start()
 	n.routeServer.Handle(rpc.MethodKV, stallGuard{n})
 	n.routeServer.Handle(rpc.MethodRangeControl, n.mux)
@@ -269,6 +275,8 @@ func (n *node) startServing(ctx context.Context) (err error) {
 func (n *node) checkHealth() error {
 	if !n.store.IsServing() {
 		return errors.New("the node's disk is stalled, or its peers have not verified it yet; see its log")
+	} else if n.overlapsFence(keys.MakePrefixSpan(keys.SystemPrefix)) {
+		return rpc.ErrNodeLost
 	}
 	return nil
 }

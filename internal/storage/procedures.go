@@ -86,12 +86,14 @@ func (n *node) handleGetReport(context.Context, control.None) (control.NodeRepor
 
 func (n *node) handleListReplicas(_ context.Context, span keys.Span) ([]control.ReplicaReport, error) {
 	var reports []control.ReplicaReport
+	record := n.getRecord()
+	isLost, reportsFence := record.isLost(), n.settings.IsActive(clusterconfig.RecoveryFenceVersion)
 	for _, status := range n.store.ListRanges(span) {
 		reports = append(reports, control.ReplicaReport{
 			IsCorrupt:      status.IsQuarantined || n.store.IsDamaged(status.Descriptor.Span),
-			LaggingNodeIDs: status.ListLaggingNodes(), IsSuspended: n.store.IsSuspended(status.Descriptor.RangeID), IsWithheld: n.store.IsWithheld(),
+			LaggingNodeIDs: status.ListLaggingNodes(), IsSuspended: isLost || n.store.IsSuspended(status.Descriptor.RangeID), IsWithheld: n.store.IsWithheld(),
 			Route: makeRoute(status), SizeBytes: status.SizeBytes, DatabaseCount: status.DatabaseCount, AppliedIndex: status.AppliedIndex,
-			TargetReplicaCount: n.controller.GetTargetReplicaCount(status.Descriptor),
+			TargetReplicaCount: n.controller.GetTargetReplicaCount(status.Descriptor), IsFenced: reportsFence && n.overlapsFence(status.Descriptor.Span),
 		})
 	}
 	return reports, nil

@@ -1,46 +1,33 @@
 package storage
 
 import (
-	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
-	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
-	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/recovery"
 )
 
 // A recovery.Plan takes effect when its coordinator stores it. The coordinator then repeats these idempotent phases, also after a
 // restart, until all succeed or a later plan supersedes it:
 //
-//  1. Every survivor stores the plan, refuses the lost nodes, and fences the affected databases.
+//  1. Every survivor stores the plan, refuses the lost nodes, and fences the affected databases. The backup store records the lost nodes.
 //  2. The nodes with steps apply them.
 //  3. The coordinator restores databases from the backup, and stores its report.
 //  4. The cluster's settings end the fence.
 
 const recoveryRetryDelay = time.Second
 
-var errFenced = errors.New("the recovery plan of the database has not ended")
-
 // recoveryStatusKey holds the recovery.Status of the last plan whose third phase this node has completed.
 var recoveryStatusKey = []byte("brecovery")
-
-// recoveryFence holds recovery.Plan.ListFencedSpans of the unfinished plan with version.
-type recoveryFence struct {
-	version kv.Version
-	spans   []keys.Span
-	// lastError is recovery.Status.LastError.
-	lastError atomic.Value
-}
 
 func (n *node) startRecovery(ctx context.Context) {
 	control.SurveyProcedure.HandleNode(n.mux, n.handleSurvey)
@@ -50,28 +37,7 @@ func (n *node) startRecovery(ctx context.Context) {
 	control.GetRecoveryProcedure.HandleNode(n.mux, n.handleGetRecovery)
 	findLeaderProcedure.HandleRange(n.mux, n.handleFindLeader)
 	n.background.Go(func() { n.followRecoveryState(ctx) })
-}
-
-// raiseFence does nothing if plan is nil. The version clock makes every later incarnation at least plan.Version.
-func (n *node) raiseFence(plan *recovery.Plan) {
-	if fence := n.fence.Load(); plan != nil && (fence == nil || fence.version < plan.Version) {
-		n.fence.Store(&recoveryFence{version: plan.Version, spans: plan.ListFencedSpans()})
-		n.server.ObserveVersionClock(plan.Version)
-	}
-}
-
-// isFenced reports whether an encoded message.Request must wait for the end of a plan.
-func (n *node) isFenced(clusterKey, encoded []byte) bool {
-	fence := n.fence.Load()
-	if fence == nil {
-		return false
-	}
-	index, isStart := slices.BinarySearchFunc(fence.spans, clusterKey, func(span keys.Span, key []byte) int { return bytes.Compare(span.Start, key) })
-	if !isStart && (index == 0 || !fence.spans[index-1].Contains(clusterKey)) {
-		return false
-	}
-	var request message.Request
-	return request.Decode(encoded) != nil || request.Flags&message.FlagRecovery == 0
+	n.background.Go(func() { n.watchForPauses(ctx) })
 }
 
 func (n *node) handleStoreRecovery(_ context.Context, plan *recovery.Plan) (control.None, error) {
@@ -82,8 +48,8 @@ func (n *node) handleStoreRecovery(_ context.Context, plan *recovery.Plan) (cont
 			return fmt.Errorf("node %d knows a recovery plan above version %d", n.id, plan.Version)
 		} else if plan.Version > state.FinishedVersion {
 			state.Version, state.LostNodeIDs = plan.Version, plan.LostNodeIDs
-			record.RecoveryPlan, record.Settings = plan, record.Settings.Merge(state.MakeSettings())
-			n.raiseFence(plan)
+			record.RecoveryPlan, record.Settings = plan, record.Settings.Merge(state.MakeSettings()).Merge(n.storeCoordinator.MakeDiscoveredChange())
+			n.updateFence(record)
 		}
 		settings = record.Settings
 		return nil
@@ -96,7 +62,7 @@ func (n *node) handleStoreRecovery(_ context.Context, plan *recovery.Plan) (cont
 
 // followRecoveryState retires the lost nodes, ends the fence of a finished plan, and drives the plan that this node coordinates.
 func (n *node) followRecoveryState(ctx context.Context) {
-	var drivenVersion kv.Version
+	var drivenVersion, recordedVersion kv.Version
 	stopDriving := func() {}
 	for {
 		settings, changed := n.settings.WatchSettings()
@@ -107,10 +73,23 @@ func (n *node) followRecoveryState(ctx context.Context) {
 		if state.Version != drivenVersion {
 			stopDriving()
 		}
+		var retry <-chan time.Time
 		switch {
-		case plan == nil:
-		case plan.Version <= state.FinishedVersion:
+		case plan != nil && plan.Version <= state.FinishedVersion:
 			n.dropPlan(plan.Version)
+			retry = time.After(recoveryRetryDelay)
+		case state.Version > state.FinishedVersion && (plan == nil || plan.Version < state.Version):
+			n.fetchPlan(ctx, state.Version)
+			retry = time.After(recoveryRetryDelay)
+		case plan == nil:
+			// A plan may have ended before the cluster version allowed the record.
+			if recordedVersion != state.Version && n.settings.IsActive(clusterconfig.RecoveryFenceVersion) {
+				if n.recordLostNodes(ctx, state.Version, state.LostNodeIDs) == nil {
+					recordedVersion = state.Version
+				} else {
+					retry = time.After(time.Minute)
+				}
+			}
 		case plan.CoordinatorID == n.id && plan.Version == state.Version && plan.Version != drivenVersion:
 			drivenVersion, stopDriving = plan.Version, n.startDriving(ctx, plan)
 		}
@@ -118,15 +97,37 @@ func (n *node) followRecoveryState(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-changed:
+		case <-retry:
 		}
 	}
+}
+
+// fetchPlan asks the live members for the plan with version, which this node lacks because the survey has missed it.
+func (n *node) fetchPlan(ctx context.Context, version kv.Version) {
+	ctx, cancel := context.WithTimeout(ctx, settingsPushTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxSettingsPushCount)
+	for _, member := range n.gossip.GetView().Members {
+		if !member.IsLive || member.NodeID == n.id {
+			continue
+		}
+		group.Go(func() error {
+			state, err := control.GetStateProcedure.CallNode(ctx, n.endpoint, member.Address, member.NodeID, control.None{})
+			if err == nil && ctx.Err() == nil && state.RecoveryPlan != nil && state.RecoveryPlan.Version >= version {
+				cancel()
+				_, err = n.handleStoreRecovery(ctx, state.RecoveryPlan)
+			}
+			return err
+		})
+	}
+	_ = group.Wait() // The caller repeats it.
 }
 
 func (n *node) dropPlan(version kv.Version) {
 	if err := n.updateRecord(func(record *nodeRecord) error {
 		if record.RecoveryPlan.Version == version {
 			record.RecoveryPlan = nil
-			n.fence.Store(nil)
 		}
 		return nil
 	}); err != nil {
@@ -136,7 +137,7 @@ func (n *node) dropPlan(version kv.Version) {
 
 func (n *node) startDriving(ctx context.Context, plan *recovery.Plan) context.CancelFunc {
 	ctx, cancel := context.WithCancel(ctx)
-	fence := n.fence.Load()
+	n.lastRecoveryError.Store("")
 	n.logger.Warn("coordinating a recovery", "version", plan.Version, "lost_node_ids", plan.LostNodeIDs, "step_count", len(plan.Steps))
 	n.background.Go(func() {
 		for {
@@ -144,7 +145,7 @@ func (n *node) startDriving(ctx context.Context, plan *recovery.Plan) context.Ca
 			if err == nil || clock.SystemRuntime.Sleep(ctx, recoveryRetryDelay) != nil {
 				return
 			}
-			fence.lastError.Store(err.Error())
+			n.lastRecoveryError.Store(err.Error())
 			n.logger.Warn("repeating a phase of the recovery", "version", plan.Version, "error", err)
 		}
 	})
@@ -160,6 +161,10 @@ func (n *node) drivePlan(ctx context.Context, plan *recovery.Plan) error {
 	// Once the report is stored, a node may have ended its fence, and no restore may be repeated.
 	if status.Plan == nil || status.Plan.Version != plan.Version {
 		if err := control.CallEachNode(ctx, n.endpoint, members, plan.SurvivorIDs, control.StoreRecoveryProcedure, plan); err != nil {
+			return err
+		} else if err := n.publishSettings(ctx, n.settings.GetSettings()); err != nil {
+			return err
+		} else if err := n.recordLostNodes(ctx, plan.Version, plan.LostNodeIDs); err != nil {
 			return err
 		} else if err := control.CallEachNode(ctx, n.endpoint, members, plan.ListActiveNodes(), control.ApplyRecoveryProcedure, plan.Version); err != nil {
 			return err
@@ -187,8 +192,8 @@ func (n *node) loadRecoveryStatus() (status recovery.Status, _ error) {
 }
 
 func (n *node) handleGetRecovery(context.Context, control.None) (recovery.Status, error) {
-	if plan, fence := n.getRecord().RecoveryPlan, n.fence.Load(); plan != nil && fence != nil && plan.CoordinatorID == n.id {
-		lastError, _ := fence.lastError.Load().(string)
+	if plan := n.getRecord().RecoveryPlan; plan != nil && plan.CoordinatorID == n.id {
+		lastError, _ := n.lastRecoveryError.Load().(string)
 		return recovery.Status{Plan: plan, LastError: lastError}, nil
 	}
 	return n.loadRecoveryStatus()

@@ -7,12 +7,12 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -25,24 +25,29 @@ const (
 	maxConcurrentRestoreCount = 32
 	// stateReadAttemptCount is how often a saved state must be unreadable in a store that answers before it is given up.
 	stateReadAttemptCount = 3
-	// maxCopiedNameLength leaves room for the suffix of makeCopyName in a database name.
-	maxCopiedNameLength = 40
 )
 
-var errNoSavedState = errors.New("it has several ranges, which may end at different commits, and no backup was restored")
+var (
+	errNoSavedState = errors.New("it has several ranges, which may end at different commits, and no backup was restored")
+	errCorruptRows  = errors.New("a corrupt block of its only copy may have held some of its rows, and no backup was restored")
+	errNoCopy       = errors.New("no intact copy of it survives, and no backup was restored")
+)
 
-// planRestorer gives each fenced database the newer of its surviving and its saved state. A database of several ranges always gets
-// the saved one, since only that is known to be a prefix of its commits. Every method is idempotent while the fence lasts.
+// planRestorer gives each fenced database the newer of its surviving and its saved state. A database of several ranges or with a corrupt
+// block always gets the saved one, since only that is known to be a prefix of its commits. Every method is idempotent while the fence lasts.
 type planRestorer struct {
-	plan       *recovery.Plan
-	store      *backup.Store
-	client     *kvclient.Client
-	hashKey    []byte
-	splitNames []string
+	plan     *recovery.Plan
+	store    *backup.Store
+	client   *kvclient.Client
+	settings *clusterconfig.Cache
+	hashKey  []byte
+	// splitNames and corruptNames are sorted.
+	splitNames, corruptNames []string
 
 	mutex   sync.Mutex
 	reports map[string]recovery.DatabaseReport
-	// isDeleted is set for the splitNames whose last database has a tombstone.
+	defects []string
+	// isDeleted is set for the names whose last database has a tombstone.
 	isDeleted map[string]bool
 }
 
@@ -51,28 +56,31 @@ func (n *node) restoreDatabases(ctx context.Context, plan *recovery.Plan) (*reco
 	hashKey := n.getRecord().Identity.HashKey
 	r := &planRestorer{
 		plan: plan, store: n.getBackupStore(), hashKey: hashKey, splitNames: plan.ListSplitDatabases(), reports: map[string]recovery.DatabaseReport{},
-		isDeleted: map[string]bool{},
-		client:    kvclient.New(kvclient.Config{Sender: n.router, HashKey: hashKey, FilterDrops: n.config.FilterDrops, Flags: message.FlagRecovery}),
+		isDeleted: map[string]bool{}, settings: n.settings.Cache,
+		client: kvclient.New(kvclient.Config{Sender: n.router, HashKey: hashKey, FilterDrops: n.config.FilterDrops, Flags: message.FlagRecovery}),
 	}
 	for _, step := range plan.Steps {
 		if _, err := findLeaderProcedure.CallRange(ctx, n.router, step.Span.Start, control.None{}); err != nil {
 			return nil, err
 		}
 	}
-	report := new(recovery.Report)
-	if r.store != nil && !plan.SkipsRestore {
+	if err := r.listCorruptNames(ctx); err != nil {
+		return nil, err
+	} else if r.store == nil || plan.SkipsRestore {
+		r.reportKeysWithoutCopy(ctx)
+	} else {
 		for _, span := range plan.ListFencedSpans() {
 			if err := r.restoreSpan(ctx, span); errors.Is(err, backup.ErrIncompleteBackup) {
-				report.BackupDefects = append(report.BackupDefects, err.Error())
+				r.addDefect(err.Error())
 			} else if err != nil {
 				return nil, err
 			}
 		}
 	}
-	for _, name := range r.splitNames {
+	for _, name := range slices.Concat(r.corruptNames, r.splitNames) {
 		if _, isReported := r.reports[name]; isReported {
 			continue
-		} else if err := r.suspendDatabase(ctx, name, errNoSavedState); err != nil {
+		} else if err := r.suspendDatabase(ctx, name, r.findInconsistency(name)); err != nil {
 			return nil, err
 		}
 		// The bounds inside a deleted database outlast it.
@@ -80,8 +88,10 @@ func (n *node) restoreDatabases(ctx context.Context, plan *recovery.Plan) (*reco
 			delete(r.reports, name)
 		}
 	}
-	report.Databases = slices.SortedFunc(maps.Values(r.reports), func(a, b recovery.DatabaseReport) int { return cmp.Compare(a.Name, b.Name) })
-	return report, nil
+	return &recovery.Report{
+		Databases:     slices.SortedFunc(maps.Values(r.reports), func(a, b recovery.DatabaseReport) int { return cmp.Compare(a.Name, b.Name) }),
+		BackupDefects: r.defects,
+	}, nil
 }
 
 // findLeaderProcedure succeeds on a range's leader.
@@ -92,13 +102,71 @@ func (n *node) handleFindLeader(_ context.Context, key []byte, _ control.None) (
 	return control.None{}, err
 }
 
+func (r *planRestorer) listCorruptNames(ctx context.Context) error {
+	for _, step := range r.plan.ListAllSteps() {
+		if !step.Source.IsCorrupt {
+			continue
+		}
+		names, err := r.client.ListDatabaseNames(ctx, step.Span.Intersect(keys.DatabasesSpan))
+		if err != nil {
+			return err
+		}
+		// An earlier attempt may have created a copy in the span.
+		r.corruptNames = append(r.corruptNames, slices.DeleteFunc(names, r.isCopyName)...)
+	}
+	slices.Sort(r.corruptNames)
+	return nil
+}
+
+// findInconsistency returns the reason for which a database's surviving rows may be no prefix of its commits, or nil.
+func (r *planRestorer) findInconsistency(name string) error {
+	if _, isCorrupt := slices.BinarySearch(r.corruptNames, name); isCorrupt {
+		return errCorruptRows
+	} else if _, isSplit := slices.BinarySearch(r.splitNames, name); isSplit {
+		return errNoSavedState
+	}
+	return nil
+}
+
+// reportKeysWithoutCopy serves a plan that restores nothing. Only a step's bounds and the backup name the databases that it gives up.
+func (r *planRestorer) reportKeysWithoutCopy(ctx context.Context) {
+	// The plan may skip the restore because the store does not answer.
+	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout)
+	defer cancel()
+	for _, step := range r.plan.ListAllSteps() {
+		span := step.Span.Intersect(keys.DatabasesSpan)
+		if step.Source.RangeID != 0 || span.IsEmpty() || keys.IsInsideDatabase(span.Start) && keys.GetEnclosingDatabase(span) != nil {
+			continue
+		}
+		reportLoss := func(name string) {
+			if !r.isDeleted[name] {
+				r.addReport(recovery.DatabaseReport{Name: name, Outcome: recovery.OutcomeLost, Reason: errNoCopy.Error()})
+			}
+		}
+		if r.store != nil {
+			_ = r.store.VisitSavedDatabases(ctx, r.hashKey, span, func(saved *backup.SavedDatabase) error {
+				r.isDeleted[saved.Name] = saved.IsDeleted
+				if span.Contains(keys.MakeDatabasePrefix(r.hashKey, saved.Name)) {
+					reportLoss(saved.Name)
+				}
+				return nil
+			})
+		}
+		if prefix := keys.GetEnclosingDatabase(span); prefix != nil {
+			reportLoss(keys.GetDatabaseName(prefix))
+		} else {
+			r.addDefect(fmt.Sprintf("every database with a key from %x to %x is lost: %v", span.Start, span.End, errNoCopy))
+		}
+	}
+}
+
 func (r *planRestorer) restoreSpan(ctx context.Context, span keys.Span) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRestoreCount)
 	err := r.store.VisitSavedDatabases(groupContext, r.hashKey, span, func(saved *backup.SavedDatabase) error {
 		if !saved.IsDeleted {
 			group.Go(func() error { return r.reconcileDatabase(groupContext, saved) })
-		} else if slices.Contains(r.splitNames, saved.Name) {
+		} else if r.findInconsistency(saved.Name) != nil {
 			r.mutex.Lock()
 			defer r.mutex.Unlock()
 			r.isDeleted[saved.Name] = true
@@ -109,9 +177,8 @@ func (r *planRestorer) restoreSpan(ctx context.Context, span keys.Span) error {
 }
 
 func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.SavedDatabase) error {
-	survivingVersion := r.plan.GetSurvivingVersion(keys.MakeDatabasePrefix(r.hashKey, saved.Name))
-	isBehind := survivingVersion < max(saved.Version, 1)
-	if !isBehind && saved.Err == nil && !slices.Contains(r.splitNames, saved.Name) {
+	isBehind, isInconsistent := r.plan.LacksVersion(keys.MakeDatabasePrefix(r.hashKey, saved.Name), saved.Version), r.findInconsistency(saved.Name) != nil
+	if !isBehind && saved.Err == nil && !isInconsistent {
 		return nil
 	}
 	live, err := r.client.GetDatabase(ctx, saved.Name)
@@ -120,18 +187,17 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 	}
 	isSameDatabase := err == nil && live.Header.GetCreationVersion() == saved.ID
 	switch {
-	case saved.Err != nil && (err != nil || slices.Contains(r.splitNames, saved.Name)):
+	case saved.Err != nil && (err != nil || isInconsistent):
 		return r.suspendDatabase(ctx, saved.Name, saved.Err)
 	case saved.Err != nil, !isBehind && !isSameDatabase:
 		return nil
 	}
 	report := recovery.DatabaseReport{Name: saved.Name, Outcome: recovery.OutcomeRestored, RestorePoint: saved.Time}
-	if !isBehind {
+	if report.CopyName, err = r.copyUnsavedRows(ctx, saved, live.Header, isBehind); err != nil {
+		return fmt.Errorf("copy the surviving rows of database %q: %w", saved.Name, err)
+	} else if !isBehind {
 		// The home range has the latest passwords and budget.
 		saved.Header = live.Header
-		if report.CopyName, err = r.copyUnsavedRows(ctx, saved.Name); err != nil {
-			return fmt.Errorf("copy the surviving rows of database %q: %w", saved.Name, err)
-		}
 	}
 	if live.Header.Incarnation < r.plan.Version {
 		readError, err := r.recreateDatabase(ctx, saved, live.Header.Incarnation)
@@ -147,22 +213,20 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 	return saved.RestoreExtentIndex(ctx, r.client)
 }
 
-// recreateDatabase replaces replacedIncarnation, which is zero for none. It has no effect and returns readError if the store
-// answers, but cannot supply the state.
+// recreateDatabase replaces replacedIncarnation, which is zero for none. It has the results of loadSavedState.
 func (r *planRestorer) recreateDatabase(ctx context.Context, saved *backup.SavedDatabase, replacedIncarnation kv.Version) (readError, err error) {
-	span := keys.MakePrefixSpan(keys.MakeDatabasePrefix(r.hashKey, saved.Name))
+	return r.loadSavedState(ctx, saved, func(state kv.State) error {
+		create := r.makeCreate(saved.Name, saved.Header, saved.Snapshots, saved.Version)
+		create.Header.CreationVersion = saved.ID
+		return r.client.RecreateDatabase(ctx, saved.Name, replacedIncarnation, create, state)
+	})
+}
+
+// loadSavedState returns readError if the store answers, but cannot supply the state. load must then have had no effect.
+func (r *planRestorer) loadSavedState(ctx context.Context, saved *backup.SavedDatabase, load func(kv.State) error) (readError, err error) {
 	for range stateReadAttemptCount {
-		create := &message.Create{
-			Header: saved.Header, Snapshots: saved.Snapshots, IgnoresDeletedName: true,
-			BackupCursor: saved.Version, RecoveryTime: r.plan.GetStepTime(span).UnixMicro(),
-		}
-		create.Header.CreationVersion, readError = saved.ID, nil
-		err = r.client.RecreateDatabase(ctx, saved.Name, replacedIncarnation, create, func(yield func([]kv.Pair, error) bool) {
-			saved.ReadState(ctx)(func(pairs []kv.Pair, err error) bool {
-				readError = err
-				return yield(pairs, err)
-			})
-		})
+		readError = nil
+		err = load(recordError(saved.ReadState(ctx), &readError))
 		if readError == nil {
 			return nil, err
 		} else if _, err := r.store.ListRangeRecoveries(ctx); err != nil {
@@ -172,39 +236,69 @@ func (r *planRestorer) recreateDatabase(ctx context.Context, saved *backup.Saved
 	return readError, context.Cause(ctx)
 }
 
-// copyUnsavedRows keeps the surviving rows of a database in a suspended one, if they have commits that the backup lacks.
-func (r *planRestorer) copyUnsavedRows(ctx context.Context, name string) (copyName string, _ error) {
-	copyName = r.makeCopyName(name)
-	if _, err := r.client.GetDatabase(ctx, copyName); !errors.Is(err, kv.ErrDatabaseNotFound) {
-		return copyName, err
+func (r *planRestorer) makeCreate(name string, header kv.Header, snapshots []kv.Snapshot, backupCursor kv.Version) *message.Create {
+	return &message.Create{
+		Header: header, Snapshots: snapshots, IgnoresDeletedName: true, BackupCursor: backupCursor,
+		RecoveryTime: r.plan.GetStepTime(keys.MakePrefixSpan(keys.MakeDatabasePrefix(r.hashKey, name))).UnixMicro(),
 	}
-	page, err := r.client.OpenChangeLog(name).ReadChanges(ctx, r.plan.Version)
-	if err != nil || page.State.PendingVersion == 0 || page.State.PendingVersion >= r.plan.Version {
-		return "", err
-	}
-	header, _, state, err := r.client.ExportDatabase(ctx, name)
-	if err == nil {
-		create := &message.Create{Header: kv.Header{Verifier: header.Verifier, Budget: header.Budget, IsSuspended: true}}
-		_, err = r.client.ImportDatabase(ctx, copyName, create, state)
-	}
-	return copyName, err
 }
 
-func (r *planRestorer) makeCopyName(name string) string {
-	suffix := strconv.FormatUint(uint64(r.plan.Version)+uint64(slices.Index(r.splitNames, name)), 36)
-	return fmt.Sprintf("%.*s-unsaved-%s", maxCopiedNameLength, name, suffix)
-}
-
-// suspendDatabase reports a database without a header as lost.
+// suspendDatabase reports a database without a header as lost. If only other ranges have lost commits, home does not know it. The gap
+// then ends the open transactions, which an unsuspension would let continue, and starts a base image without those commits.
 func (r *planRestorer) suspendDatabase(ctx context.Context, name string, reason error) error {
 	report := recovery.DatabaseReport{Name: name, Outcome: recovery.OutcomeSuspended, Reason: reason.Error()}
-	if _, err := r.client.UpdateDatabase(ctx, name, kv.DatabaseUpdate{IsSuspended: new(true)}); errors.Is(err, kv.ErrDatabaseNotFound) {
+	header, err := r.client.UpdateDatabase(ctx, name, kv.DatabaseUpdate{IsSuspended: new(true)})
+	if err == nil {
+		err = r.client.OpenChangeLog(name).MarkGap(ctx)
+	}
+	if err == nil {
+		err = r.reloadSeparatedIncarnation(ctx, name, header.Incarnation)
+	}
+	if errors.Is(err, kv.ErrDatabaseNotFound) {
 		report.Outcome = recovery.OutcomeLost
 	} else if err != nil {
 		return err
 	}
 	r.addReport(report)
 	return nil
+}
+
+// reloadSeparatedIncarnation copies an incarnation that starts outside the home range to a new one, since only a recovery can read
+// it there. A header names such an incarnation if its survivor has missed a restore.
+func (r *planRestorer) reloadSeparatedIncarnation(ctx context.Context, name string, incarnation kv.Version) error {
+	isSeparated := slices.ContainsFunc(r.listRecoveredHomes(name), func(home keys.Span) bool { return !home.Contains(r.makeDataPrefix(name, incarnation)) })
+	if !isSeparated || !r.settings.IsActive(clusterconfig.RecoveryFenceVersion) {
+		return nil
+	}
+	page, pageError := r.client.OpenChangeLog(name).ReadChanges(ctx, r.plan.Version)
+	_, snapshots, listError := r.client.ListSnapshots(ctx, name)
+	header, _, state, err := r.client.ExportDatabase(ctx, name)
+	if err := errors.Join(pageError, listError, err); err != nil {
+		return err
+	}
+	header.CreationVersion = header.GetCreationVersion()
+	return r.client.RecreateDatabase(ctx, name, incarnation, r.makeCreate(name, header, snapshots, page.State.Cursor), state)
+}
+
+// listRecoveredHomes returns the spans of the steps that have a database's header.
+func (r *planRestorer) listRecoveredHomes(name string) (spans []keys.Span) {
+	prefix := keys.MakeDatabasePrefix(r.hashKey, name)
+	for _, step := range r.plan.ListAllSteps() {
+		if step.Span.Contains(prefix) {
+			spans = append(spans, step.Span)
+		}
+	}
+	return spans
+}
+
+func (r *planRestorer) makeDataPrefix(name string, incarnation kv.Version) []byte {
+	return keys.AppendIncarnation(keys.MakeDatabasePrefix(r.hashKey, name), uint64(incarnation))
+}
+
+func (r *planRestorer) addDefect(defect string) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.defects = append(r.defects, defect)
 }
 
 func (r *planRestorer) addReport(report recovery.DatabaseReport) {

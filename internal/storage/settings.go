@@ -68,6 +68,7 @@ func (n *node) mergeSettings(received clusterconfig.Settings) error {
 	}
 	if err := n.updateRecord(func(record *nodeRecord) error {
 		record.Settings = record.Settings.Merge(received)
+		n.updateFence(record)
 		return nil
 	}); err != nil {
 		return err

@@ -86,6 +86,12 @@ func (n *node) newStoreWitness(lifetime context.Context) *witness {
 	result, isRollbackAccepted := &witness{name: "the backup store"}, false
 	var deletedNames map[kv.RangeID]string
 	result.load = func(ctx context.Context) ([][]byte, error) {
+		// The store confirms the disk of a lost node too. A node that reaches all its peers hears of a recovery from them.
+		if !result.wasAsked.Load() || n.isPeerDown() {
+			if err := n.checkLostRecord(ctx); err != nil {
+				return nil, err
+			}
+		}
 		version, err := store.LoadDiskVersion(ctx, n.id)
 		if err != nil || n.getRecord().HasSavedDiskVersion {
 			return [][]byte{version}, err
@@ -208,6 +214,10 @@ func (n *node) reportReplacedPeers() {
 	}
 }
 
+func (n *node) isPeerDown() bool {
+	return slices.ContainsFunc(n.store.ListPeers(), func(peer replica.PeerStatus) bool { return !peer.IsLive })
+}
+
 // startWitnessExchange does nothing while the witness is up to date and every peer can check the disk, as on an idle node.
 func (n *node) startWitnessExchange(ctx context.Context, asked *witness, savesVersion bool) {
 	if asked.isExchanging.Swap(true) {
@@ -217,8 +227,7 @@ func (n *node) startWitnessExchange(ctx context.Context, asked *witness, savesVe
 	if savesVersion {
 		version = n.store.GetDiskVersion()
 	}
-	isPeerDown := slices.ContainsFunc(n.store.ListPeers(), func(peer replica.PeerStatus) bool { return !peer.IsLive })
-	if version != nil && bytes.Equal(version, asked.savedVersion) && !isPeerDown {
+	if version != nil && bytes.Equal(version, asked.savedVersion) && !n.isPeerDown() {
 		asked.isExchanging.Store(false)
 		return
 	}

@@ -142,7 +142,7 @@ func (c *cluster) runStorageNode(target *node, process *machine.Process) error {
 		AdjustStoreConfig: func(config *replica.Config) {
 			config.LogSegmentBytes, config.MinBulkBytes = c.settings.LogSegmentBytes, c.settings.MinBulkBytes
 			config.SnapshotChunkBytes, config.SnapshotTableBytes = c.settings.SnapshotChunkBytes, 8*c.settings.SnapshotChunkBytes
-			config.SnapshotBytesPerSecond = c.snapshotBytesPerSecond
+			config.SnapshotBytesPerSecond, config.MountID = c.snapshotBytesPerSecond, c.mountID
 			if c.settings.DisablesInlineTasks {
 				config.TryRunAfterHandlers = nil
 			}

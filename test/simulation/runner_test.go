@@ -115,6 +115,9 @@ func runChildProcess(t *testing.T, testName string, seed uint64) {
 // simulation is the state of one seed. The seed determines the configuration and every random stream of this package, but neither
 // the order of goroutines nor the nodes' uses of math/rand.
 type simulation struct {
+	// mountID is replica.Config.MountID. Unless it is set, each start of a storage node follows a reboot.
+	mountID string
+
 	seed uint64
 	// random belongs to the scenario's goroutine.
 	random     *rand.Rand

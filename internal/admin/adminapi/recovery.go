@@ -23,7 +23,7 @@ type Recovery struct {
 	LastError     string              `json:"last_error,omitempty" doc:"Why the last attempt has failed. The cluster repeats it."`
 	Ranges        []Range             `json:"ranges" nullable:"false"`
 	Databases     []RecoveredDatabase `json:"databases" nullable:"false" doc:"Those that do not simply continue from a surviving replica."`
-	BackupDefects []string            `json:"backup_defects,omitempty" doc:"The parts of the backup in which further databases may be missing."`
+	BackupDefects []string            `json:"backup_defects,omitempty" doc:"The parts of the backup, or the keys without a copy, in which further databases may be missing."`
 }
 
 // RecoveryStep rebuilds some keys on one node.
@@ -38,7 +38,7 @@ type RecoveredDatabase struct {
 	Name         string    `json:"name"`
 	Outcome      string    `json:"outcome" enum:"restored,suspended,lost"`
 	RestorePoint time.Time `json:"restore_point,omitzero" doc:"The time of the last restored commit."`
-	CopyName     string    `json:"copy_name,omitempty" doc:"A suspended database with the replaced rows, which had commits that the backup lacks."`
+	CopyName     string    `json:"copy_name,omitempty" doc:"A suspended database with the replaced rows, which may have commits that the backup lacks."`
 	Reason       string    `json:"reason,omitempty" doc:"Why the database was not restored."`
 }
 

@@ -107,7 +107,8 @@ type DatabasePage struct {
 // Range describes a replicated range.
 type Range struct {
 	RangeID        uint64   `json:"range_id"`
-	LeaderNodeID   uint64   `json:"leader_node_id" doc:"0 while the range is unavailable."`
+	LeaderNodeID   uint64   `json:"leader_node_id" doc:"0 while the range has no leader."`
+	Fenced         bool     `json:"fenced,omitempty" doc:"The range is unavailable until a recovery has finished."`
 	ReplicaNodeIDs []uint64 `json:"replica_node_ids" nullable:"false"`
 	SizeBytes      int64    `json:"size_bytes"`
 	DatabaseCount  int64    `json:"database_count"`

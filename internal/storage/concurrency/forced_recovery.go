@@ -119,7 +119,9 @@ func (r *recoveryRewriter) rewriteSpan(span keys.Span) error {
 			r.deleteDatabase(prefix, header)
 			return true, nil
 		}
-		if counter := r.server.config.RecoveryCounter; counter.Key != nil && bytes.HasPrefix(span.End, prefix) {
+		// A header that has missed a restore can name an incarnation whose catalog is in another range.
+		hasCatalog := span.Contains(keys.AppendIncarnation(bytes.Clone(prefix), uint64(header.Incarnation)))
+		if counter := r.server.config.RecoveryCounter; counter.Key != nil && hasCatalog && bytes.HasPrefix(span.End, prefix) {
 			err = r.updateRecord(prefix, header.Incarnation, counter.Key, counter.Advance)
 		}
 		return true, cmp.Or(err, r.invalidateDatabase(prefix, header))

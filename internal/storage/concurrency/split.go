@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
@@ -41,6 +42,7 @@ func (s *Server) splitsUnnamedIncarnation(leftSpan keys.Span) (bool, error) {
 }
 
 // isSeparatedFromHeader reports whether the request's incarnation starts in another range than home, as no current one does.
+// A forced recovery can return a header to such an incarnation, and then reads it to load it again.
 func (a *attempt) isSeparatedFromHeader() bool {
-	return !a.view.isHome && bytes.Compare(a.view.leader.span.Start, a.dataPrefix) <= 0
+	return !a.view.isHome && a.request.Flags&message.FlagRecovery == 0 && bytes.Compare(a.view.leader.span.Start, a.dataPrefix) <= 0
 }

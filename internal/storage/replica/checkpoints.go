@@ -23,6 +23,8 @@ type Checkpoint struct {
 	ApplicationState []byte
 	// IsQuarantined means that the checkpoint is corrupt, so no recovery reads it.
 	IsQuarantined bool `json:",omitzero"`
+	// SalvageVersion is that of the one plan that reads a quarantined checkpoint nevertheless, or zero.
+	SalvageVersion kv.Version `json:",omitzero"`
 }
 
 var checkpointPrefix = []byte{'a', checkpointKind}
@@ -51,9 +53,16 @@ func (s *Store) planCheckpoint(r *replica, startKey []byte) *Checkpoint {
 func (s *Store) saveCorruptReplica(r *replica) error {
 	s.awaitBulkWrite()
 	s.commitBatch()
-	name := fmt.Sprintf("corrupt-%d-%d-%d", r.rangeID, r.id, r.appliedIndex)
-	s.config.Logger.Warn("keeping the keys of a corrupt replica that a recovery replaces", "range_id", r.rangeID, "directory", name)
-	return s.createCheckpoint(&Checkpoint{Copy: recovery.Copy{Descriptor: r.descriptor, IsCheckpoint: true}, Name: name, IsQuarantined: true})
+	checkpoint := planCorruptCheckpoint(r)
+	s.config.Logger.Warn("keeping the keys of a corrupt replica that a recovery replaces", "range_id", r.rangeID, "directory", checkpoint.Name)
+	return s.createCheckpoint(checkpoint)
+}
+
+func planCorruptCheckpoint(r *replica) *Checkpoint {
+	return &Checkpoint{
+		Copy: recovery.Copy{Descriptor: r.descriptor, IsCheckpoint: true}, IsQuarantined: true,
+		Name: fmt.Sprintf("corrupt-%d-%d-%d", r.rangeID, r.id, r.appliedIndex), ApplicationState: r.applicationState,
+	}
 }
 
 // createCheckpoint does nothing if checkpoint is nil.
@@ -83,12 +92,16 @@ func (s *Store) createCheckpoint(checkpoint *Checkpoint) error {
 }
 
 // ListCheckpoints returns the complete checkpoints of intact replicas.
-func (s *Store) ListCheckpoints() (checkpoints []*Checkpoint, err error) {
+func (s *Store) ListCheckpoints() ([]*Checkpoint, error) {
+	return s.listMatchingCheckpoints(func(checkpoint *Checkpoint) bool { return !checkpoint.IsQuarantined })
+}
+
+func (s *Store) listMatchingCheckpoints(matches func(*Checkpoint) bool) (checkpoints []*Checkpoint, err error) {
 	scanError := scanSpan(s.config.Engine.DB, keys.MakePrefixSpan(checkpointPrefix), func(_, value []byte) bool {
 		checkpoint := new(Checkpoint)
 		err = json.Unmarshal(value, checkpoint)
 		path, _ := s.getCheckpointPaths(checkpoint)
-		if _, statError := s.config.Engine.FS.Stat(path); err == nil && !checkpoint.IsQuarantined && !errors.Is(statError, os.ErrNotExist) {
+		if _, statError := s.config.Engine.FS.Stat(path); err == nil && matches(checkpoint) && !errors.Is(statError, os.ErrNotExist) {
 			checkpoints = append(checkpoints, checkpoint)
 		}
 		return err == nil
@@ -136,12 +149,16 @@ func (s *Store) readCheckpoint(span keys.Span, read func(*Checkpoint, pebble.Rea
 	if err != nil || newest.Name == "" {
 		return err
 	}
-	path, _ := s.getCheckpointPaths(newest)
+	return s.openCheckpoint(newest, func(reader pebble.Reader) error { return read(newest, reader) })
+}
+
+func (s *Store) openCheckpoint(checkpoint *Checkpoint, read func(pebble.Reader) error) error {
+	path, _ := s.getCheckpointPaths(checkpoint)
 	database, err := pebble.Open(path, &pebble.Options{FS: s.config.Engine.FS, ReadOnly: true})
 	if err != nil {
 		return err
 	}
-	return errors.Join(read(newest, database), database.Close())
+	return errors.Join(read(database), database.Close())
 }
 
 // loadCheckpoint writes the keys of span from its newest checkpoint, and returns their state. That is nil without a checkpoint.
@@ -150,17 +167,22 @@ func (s *Store) loadCheckpoint(span keys.Span) (applicationState []byte, err err
 		applicationState = checkpoint.ApplicationState
 		storedSpans, err := listStoredSpans(reader, keys.ReplicatedSpaces, span)
 		for _, stored := range storedSpans {
-			scanError := scanSpan(reader, stored, func(key, value []byte) bool {
-				err = errors.Join(err, s.applier.batch.Set(key, value, nil))
-				if s.applier.batch.Len() > maxApplyBytes {
-					s.commitBatch()
-				}
-				return err == nil
-			})
-			err = errors.Join(err, scanError)
+			err = errors.Join(err, s.copyStoredSpan(reader, stored))
 		}
 		return err
 	})
 	s.commitBatch()
 	return applicationState, err
+}
+
+// copyStoredSpan leaves the last of its writes in the applier's batch.
+func (s *Store) copyStoredSpan(reader pebble.Reader, stored keys.Span) (err error) {
+	scanError := scanSpan(reader, stored, func(key, value []byte) bool {
+		err = s.applier.batch.Set(key, value, nil)
+		if s.applier.batch.Len() > maxApplyBytes {
+			s.commitBatch()
+		}
+		return err == nil
+	})
+	return errors.Join(err, scanError)
 }

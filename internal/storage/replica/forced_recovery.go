@@ -45,21 +45,28 @@ type recoveryProgress struct {
 
 var errStoreHalted = errors.New("the node is out of service")
 
-// VisitCopies calls visit for each checkpoint and replica, with the last Command.State of its log, and then done. Both run on the store's loop.
-func (s *Store) VisitCopies(visit func(held recovery.Copy, state []byte), done func(error)) {
+// CopyStates holds values of Command.State.
+type CopyStates struct {
+	// Committed is the last one that is known to be committed, and Uncommitted are the later ones of the log.
+	Committed   []byte
+	Uncommitted [][]byte
+}
+
+// VisitCopies calls visit for each checkpoint and replica, and then done. Both run on the store's loop.
+func (s *Store) VisitCopies(visit func(held recovery.Copy, states CopyStates), done func(error)) {
 	s.postRecoveryTask(done, func() error {
 		checkpoints, err := s.ListCheckpoints()
 		for _, checkpoint := range checkpoints {
-			visit(checkpoint.Copy, checkpoint.ApplicationState)
+			visit(checkpoint.Copy, CopyStates{Committed: checkpoint.ApplicationState})
 		}
 		for _, r := range s.directory.byStartKey.Values() {
-			state, scanError := s.scanUnappliedWrites(r, func(_, _ []byte) bool { return true })
+			states, scanError := s.scanUnappliedWrites(r, func(_, _ []byte) bool { return true })
 			corruptSpans, listError := s.listCorruptSpans(r)
 			position := r.getLogPosition()
 			visit(recovery.Copy{
 				Descriptor: r.descriptor, LastLogTerm: position.term, LastLogIndex: position.index,
-				IsLeader: r.isLeader(), IsSuspended: s.isSuspended(r), CorruptSpans: corruptSpans,
-			}, state)
+				IsLeader: r.isLeader(), IsSuspended: s.isSuspended(r), CorruptSpans: corruptSpans, IsSalvageable: len(corruptSpans) > 0 && s.hasIntactMetadata(r),
+			}, states)
 			err = errors.Join(err, scanError, listError)
 		}
 		return err
@@ -89,8 +96,14 @@ func (s *Store) VisitRecoverablePairs(span keys.Span, space keys.Space, visit fu
 		err := s.readCheckpoint(span, func(_ *Checkpoint, reader pebble.Reader) error {
 			return scanSpan(reader, space.MakeSpan(span), visitStored)
 		})
+		err = errors.Join(err, s.readSalvage(span, 0, func(_ *Checkpoint, reader pebble.Reader, part keys.Span) error {
+			return scanSpan(reader, space.MakeSpan(part), visitStored)
+		}))
 		for _, r := range s.directory.listOverlapping(span) {
 			corruptSpans, listError := s.listCorruptSpans(r)
+			if s.hasIntactMetadata(r) {
+				corruptSpans = nil
+			}
 			err = errors.Join(err, listError)
 			for _, intact := range span.Intersect(r.descriptor.Span).Subtract(corruptSpans) {
 				err = errors.Join(err, scanSpan(s.config.Engine.DB, space.MakeSpan(intact), visitStored))
@@ -104,21 +117,23 @@ func (s *Store) VisitRecoverablePairs(span keys.Span, space keys.Space, visit fu
 	})
 }
 
-// scanUnappliedWrites calls visit for each stored key that the commands after r.appliedIndex set, and returns the last Command.State.
-func (s *Store) scanUnappliedWrites(r *replica, visit func(storedKey, value []byte) bool) (lastState []byte, _ error) {
-	lastState = r.applicationState
+// scanUnappliedWrites calls visit for each stored key that the commands after r.appliedIndex set.
+func (s *Store) scanUnappliedWrites(r *replica, visit func(storedKey, value []byte) bool) (states CopyStates, _ error) {
+	states.Committed = r.applicationState
 	for index := r.appliedIndex + 1; index <= r.log.GetLastIndex(); index++ {
 		entries, err := r.log.Entries(index, index+1, maxApplyBytes)
 		if err != nil {
-			return nil, err
+			return states, err
 		} else if !isCommand(entries[0]) || len(entries[0].GetData()) == 0 {
 			continue
 		}
 		// The bounds version, the two statistics and the state precede the batch, as in addCommand.
 		decoder := codec.NewDecoder(entries[0].GetData()[1:])
 		_, _, _ = decoder.ReadUint(), decoder.ReadInt(), decoder.ReadInt()
-		if state := decoder.ReadBytes(); len(state) > 0 {
-			lastState = bytes.Clone(state)
+		if state := decoder.ReadBytes(); len(state) > 0 && index <= r.log.GetHardState().Commit {
+			states.Committed = bytes.Clone(state)
+		} else if len(state) > 0 {
+			states.Uncommitted = append(states.Uncommitted, bytes.Clone(state))
 		}
 		batch, err := s.applier.decompressBatch(decoder.ReadRest())
 		for reader := batchrepr.Read(batch); err == nil && len(reader) > 0; {
@@ -128,10 +143,10 @@ func (s *Store) scanUnappliedWrites(r *replica, visit func(storedKey, value []by
 			}
 		}
 		if err != nil {
-			return nil, err
+			return states, err
 		}
 	}
-	return lastState, nil
+	return states, nil
 }
 
 // IsServing reports whether the node has verified its disk, and so votes and answers.
@@ -186,6 +201,9 @@ func (s *Store) recoverReplica(r *replica, request *Recovery) error {
 	if err := s.applyWholeLog(r); err != nil {
 		return err
 	}
+	if err := s.saveSalvage(r, request); err != nil {
+		return err
+	}
 	states, err := s.divideState(r, corruptSpans, request)
 	if err != nil {
 		return err
@@ -213,7 +231,12 @@ func (s *Store) recoverWithoutReplica(step recovery.Step, request *Recovery) (er
 		return err
 	}
 	state := makeInitialState(s.makeRecoveredDescriptor(step, request.Plan))
-	if state.applicationState, err = s.loadCheckpoint(step.Span); err != nil {
+	if step.Source.IsCorrupt {
+		state.applicationState, err = s.loadSalvage(step.Span, request.Plan.Version)
+	} else {
+		state.applicationState, err = s.loadCheckpoint(step.Span)
+	}
+	if err != nil {
 		return err
 	} else if err := s.measureState(&state, request); err != nil {
 		return err

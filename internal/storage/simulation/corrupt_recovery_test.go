@@ -75,3 +75,31 @@ func TestForcedRecoveryKeepsTheIntactKeysOfACorruptReplica(t *testing.T) {
 		}
 	}
 }
+
+func TestForcedRecoverySalvagesTheRowsOutsideACorruptBlock(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	c.nodes[0].crash()
+	c.nodes[1].crash()
+	survivor := c.nodes[2]
+	survivor.corruptAndReadRow(corruptRowIndex)
+	c.runFor(5 * time.Second)
+	plan := c.makePlan(c.surveyNodes(survivor.id))
+	c.applyPlan(survivor, plan)
+
+	corruptKey, _ := makeFillerRow(corruptRowIndex)
+	step := plan.Steps[slices.IndexFunc(plan.Steps, func(step recovery.Step) bool { return step.Span.Contains(corruptKey[keys.SpaceLength:]) })]
+	require.True(t, step.Source.IsCorrupt)
+	var lostCount int
+	for index := range fillerRowCount {
+		key, expected := makeFillerRow(index)
+		value, err := survivor.engine.Get(key)
+		require.NoError(t, err)
+		if value == nil {
+			lostCount++
+		} else {
+			require.Equal(t, expected, value, "row %d", index)
+		}
+	}
+	require.Positive(t, lostCount)
+	require.Less(t, lostCount, fillerRowCount/2, "the rows of one block")
+}

@@ -28,7 +28,7 @@ func (c *counterCluster) surveyNodes(nodeIDs ...kv.NodeID) *recovery.Survey {
 	for _, nodeID := range nodeIDs {
 		var copies []recovery.Copy
 		c.waitForTask(func(done func(error)) {
-			c.nodes[nodeID-1].store.VisitCopies(func(held recovery.Copy, _ []byte) { copies = append(copies, held) }, done)
+			c.nodes[nodeID-1].store.VisitCopies(func(held recovery.Copy, _ replica.CopyStates) { copies = append(copies, held) }, done)
 		})
 		survey.Nodes[nodeID] = recovery.NodeSurvey{Copies: copies}
 	}
