@@ -17,3 +17,4 @@ A handover carries that count from cluster version 6 on. Before the finalization
 - A class with frequent unsafe pairs stays serial, as in 808e25a9, so the gains of the limit for such classes are lost.
 
 **Tests.** `TestNewClassesRunOneAtATimeUnderAHighLimit`, `TestClassStaysSerialWhileItsBlocksCouldDeadlock` and test/bugs/clients/payload_updates_get_40P01.
+The fix also makes test/bugs/transactions/row_waiters_delay_unrelated_block pass: its read takes 6 s in place of 20 s. [The rest](row-waiters-outlast-lock-timeout.md) is open.

@@ -1,0 +1,13 @@
+# The loser of two simultaneous restores gets 503
+
+**Found by** an independent tester (a model).
+
+**How it shows.** The loser of two simultaneous restores gets 503 "the outcome is unknown" instead of 409, with no fault.
+
+**Cause,** as read in the code. `listRolePasswords` in `internal/tenant/role_passwords.go` opens the current incarnation and then reads it. If the other restore switches between the two, the
+read gives `57P01`. Neither `RestoreDatabase` (`internal/tenant/restore.go`) nor `loadState` (`internal/kvclient/load.go`) converts that to `kv.ErrLoadAborted`, as `CloneDatabase` does, and
+`admin.convertError` makes it a 503.
+
+**Open.** No fix has been tried.
+
+**Test.** The expected failure test/bugs/history/simultaneous_restore_gets_503.

@@ -1,0 +1,47 @@
+"""The default settings of idle sessions exceed their databases' memory limits, and take a query node past its --memory.
+
+Three databases each have one default of 250 kB from ALTER DATABASE SET, within the limit of 256 KiB, and open 850 connections, within
+the limits on connections. Each session holds its own copy, so each database holds over 200 MB with a limit of 64 MiB, and a 512 MiB query node
+reaches 690 MiB. The control assigns the same value with SET, which is charged and refused with 53200. Any login or statement may be refused.
+
+Promise: docs/sql.md "Limits": an eighth of --memory for each database, and half for all, including what a session keeps.
+Cause: Session.makeLoginSettings (internal/sql/login_role.go) clones the defaults for each login, and only a SET is checked against the
+account (SessionState.checkStateGrowth). Session.chargeIdleMemory (internal/sql/memory.go) then charges them with ReserveAllocated,
+which cannot fail and starts no reclaiming.
+"""
+import collections
+import resource
+
+import psycopg2
+
+from cluster import Cluster, IS_CONTROL, run_case
+from node_memory import MemoryMonitor, describe_excess
+
+MEMORY_MIB, DATABASE_COUNT, CONNECTION_COUNT = 512, 3, 850
+ASSIGNMENT = f"SET app.configuration = '{'x' * 250_000}'"
+
+
+def check():
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    with Cluster("--query-nodes", "1", "--node-memory", f"{MEMORY_MIB}MiB") as cluster:
+        monitor, pool, outcomes = MemoryMonitor(cluster), [], collections.Counter()
+        names = [f"app_{index}" for index in range(DATABASE_COUNT)]
+        for name in names:
+            cluster.create_database(name)
+            if not IS_CONTROL:
+                with cluster.connect(name) as connection:
+                    connection.execute(f"ALTER DATABASE {name} {ASSIGNMENT}")
+        for name in names * CONNECTION_COUNT:
+            try:
+                pool.append(psycopg2.connect(cluster.get_url(name)))
+                pool[-1].autocommit = True
+                pool[-1].cursor().execute(ASSIGNMENT if IS_CONTROL else "SELECT 1")
+                outcomes["ok"] += 1
+            except psycopg2.Error as error:
+                outcomes[error.pgcode or str(error)[-60:]] += 1
+        print("connections:", dict(outcomes))
+        return describe_excess(cluster, monitor, MEMORY_MIB)
+
+
+run_case(check)
