@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/workload/client"
 )
 
 // TestRangeRecovery destroys two storage nodes while a third lags, once or twice. It runs `range recover`, continues the workload, and
@@ -27,11 +30,11 @@ func TestRangeRecovery(t *testing.T) {
 			c.waitUntilReplicated()
 			replicatedTime := time.Now()
 			var checkOpenBlocks func()
-			var restorableTime time.Time
+			restorableTime := c.readRestorableTime(c.historyStartTime)
 			lostNodes := c.destroyMajority(func() {
 				stopClients()
 				checkOpenBlocks = c.openReadOnlyBlocks(ledgers)
-				restorableTime = c.readRestorableTime()
+				restorableTime = c.readRestorableTime(restorableTime)
 			})
 			reported := c.recoverRanges()
 			checkOpenBlocks()
@@ -41,7 +44,7 @@ func TestRangeRecovery(t *testing.T) {
 			}
 			c.waitUntilReplicated()
 			c.deleteSuspendedLedgers(ledgers, reported, restorableTime)
-			c.checkRecoveredLedgers(ledgers, replicatedTime)
+			c.checkRecoveredLedgers(ledgers, c.collectUnsavedEntries(reported), replicatedTime, restorableTime)
 		}
 		stopClients := ledgers.startClients()
 		c.injectFaults(10 * time.Second)
@@ -124,11 +127,11 @@ func (c *cluster) recoverRanges() (reported []adminapi.RecoveredDatabase) {
 	return reported
 }
 
-// readRestorableTime returns restorable_through, or c.historyStartTime, an earlier value of it, while that is unknown.
-func (c *cluster) readRestorableTime() time.Time {
+// readRestorableTime returns restorable_through, or its earlier value while it is unknown.
+func (c *cluster) readRestorableTime(earlier time.Time) time.Time {
 	status, err := c.client.Admin.GetBackupStatus(context.Background())
 	if err != nil || status.RestorableThrough == nil {
-		return c.historyStartTime
+		return earlier
 	}
 	return *status.RestorableThrough
 }
@@ -149,11 +152,47 @@ func (c *cluster) deleteSuspendedLedgers(ledgers *ledgerWorkload, reported []adm
 	}
 }
 
-// checkRecoveredLedgers allows each database to lose the changes after replicatedTime, except its deletion.
-func (c *cluster) checkRecoveredLedgers(ledgers *ledgerWorkload, replicatedTime time.Time) {
+// collectUnsavedEntries returns the tokens in the table entries of each NAME-unsaved-* database, by NAME. It deletes those databases, since
+// they may hold parts of transactions.
+func (c *cluster) collectUnsavedEntries(reported []adminapi.RecoveredDatabase) map[string]content {
+	entries := map[string]content{}
+	for _, database := range reported {
+		if database.CopyName == "" {
+			continue
+		}
+		c.retryUntilSuccess("a read of database "+database.CopyName, func(ctx context.Context) error {
+			settings := adminapi.DatabaseSettings{Password: new(c.client.Admin.DerivePassword(database.CopyName)), Suspended: new(false)}
+			if _, err := c.client.Admin.UpdateDatabase(ctx, database.CopyName, settings); err != nil {
+				return err
+			}
+			connection, err := c.client.Connect(ctx, database.CopyName)
+			if err != nil {
+				return err
+			}
+			defer connection.Close()
+			rows, err := connection.Query("SELECT string_agg(token::text, ' ' ORDER BY position) FROM entries")
+			if err == nil {
+				entries[database.Name] = content(rows[0][0])
+			} else if client.GetSQLState(err) == sqlstate.UndefinedTable {
+				return nil
+			}
+			return err
+		})
+		c.retryUntilSuccess("the deletion of database "+database.CopyName, func(ctx context.Context) error { return c.client.DeleteDatabase(ctx, database.CopyName) })
+	}
+	return entries
+}
+
+// checkRecoveredLedgers allows each database to lose the changes after replicatedTime, except its deletion. It may return to its backup
+// of restorableTime or later only if its unsaved copy has the tokens of replicatedTime.
+func (c *cluster) checkRecoveredLedgers(ledgers *ledgerWorkload, unsavedEntries map[string]content, replicatedTime, restorableTime time.Time) {
 	for _, model := range ledgers.listLedgers() {
 		observed := c.fetchContent(model.name)
-		c.requireContent("recovered database "+model.name, observed, model.states[max(model.deletionIndex, model.findAcknowledgedIndex(replicatedTime)):])
+		firstIndex := max(model.deletionIndex, model.findAcknowledgedIndex(replicatedTime))
+		if strings.HasPrefix(string(unsavedEntries[model.name]), string(model.states[firstIndex].content)) {
+			firstIndex = min(firstIndex, max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime)))
+		}
+		c.requireContent("recovered database "+model.name, observed, model.states[firstIndex:])
 		c.logger.Info("recovered a database", "database", model.name, "content", observed, "previous_content", model.getContent())
 		// A recovery may lose a snapshot, but one that is still listed must be intact.
 		listed, err := c.client.Admin.ListSnapshots(context.Background(), model.name)
