@@ -32,6 +32,7 @@ func (c *Controller) ConfigureHTTPServer(server *http.Server) {
 		case http.StateActive:
 			ticket.moveTo(&c.unauthenticated)
 		case http.StateIdle:
+			ticket.paceUnauthenticatedRequest()
 			ticket.MarkIdle()
 		case http.StateHijacked: // The handler releases the ticket.
 			tickets.Delete(transport)
@@ -39,6 +40,20 @@ func (c *Controller) ConfigureHTTPServer(server *http.Server) {
 			tickets.Delete(transport)
 			ticket.Release()
 		}
+	}
+}
+
+// paceUnauthenticatedRequest follows a response. No budget pays for a request without credentials, so it delays its connection's
+// next request as a login does. The response itself never waits, because it can be that of a health check.
+func (t *Ticket) paceUnauthenticatedRequest() {
+	c := t.controller
+	c.mutex.Lock()
+	needsTurn := t.owner == &c.unauthenticated && t.lastStep == nil
+	c.mutex.Unlock()
+	if needsTurn {
+		resumed := make(chan struct{})
+		t.QueueLogin("", func(error) { close(resumed) })
+		<-resumed
 	}
 }
 

@@ -171,6 +171,7 @@ func TestHTTPServerQueuesKeyExchanges(t *testing.T) {
 	q := startQueueTest(t, 1000)
 	server := httptest.NewUnstartedServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		fmt.Fprint(writer, GetTicket(request.Context()) != nil)
+		GetTicket(request.Context()).Release()
 	}))
 	server.Config.TLSConfig = new(tls.Config)
 	q.controller.ConfigureHTTPServer(server.Config)
@@ -215,4 +216,29 @@ func TestQueuedStepResumesOnce(t *testing.T) {
 		require.Empty(t, outcomes)
 		require.Zero(t, q.controller.queue.getLength())
 	})
+}
+
+func TestRequestWithoutCredentialsDelaysTheNextOne(t *testing.T) {
+	for _, isAuthenticated := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			q, server := startQueueTest(t, 1000), new(http.Server)
+			q.controller.ConfigureHTTPServer(server)
+			_, transport := net.Pipe()
+			ticket := GetTicket(server.ConnContext(q.ctx, transport))
+			server.ConnState(transport, http.StateActive)
+			if isAuthenticated {
+				ticket.Release()
+			}
+			var isIdle atomic.Bool
+			go func() {
+				server.ConnState(transport, http.StateIdle)
+				isIdle.Store(true)
+			}()
+			synctest.Wait()
+			require.Equal(t, isAuthenticated, isIdle.Load())
+			q.endYields(yieldCount)
+			require.True(t, isIdle.Load())
+			require.False(t, ticket.HasLogin())
+		})
+	}
 }

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// Each byte of payload pays for creditPerPayloadByte bytes of the transport, which covers a frame of the shortest message.
-	creditPerPayloadByte, maxCredit = 3, 4 * chunkSize
+	// Each receipt of payload, which the session pays for, also covers one frame header.
+	maxFrameHeaderSize, maxCredit = 14, 4 * chunkSize
 	// unpaidRate is in bytes per second. unpaidBurstSize covers a chunk whose payload has not been recorded yet.
 	unpaidRate, unpaidBurstSize = 1 << 10, 2 * chunkSize
 	// pongCost is in bytes.
@@ -48,7 +48,7 @@ func (l *frameLimiter) Read(destination []byte) (int, error) {
 
 // recordPayload follows the receipt of size bytes for the session.
 func (l *frameLimiter) recordPayload(size int) {
-	l.credit.Add(min(int64(size)*creditPerPayloadByte, maxCredit-l.credit.Load()))
+	l.credit.Add(min(int64(size)+maxFrameHeaderSize, maxCredit-l.credit.Load()))
 }
 
 // admitPing waits until a pong may be sent.

@@ -3,6 +3,7 @@ package sqlhttp
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"log/slog"
@@ -46,10 +47,26 @@ func TestStalledRequestTimesOut(t *testing.T) {
 
 func TestOnlyFramesWithoutPayloadAreLimited(t *testing.T) {
 	const binaryFrame, pingFrame, pongFrame, frameCount = 0x82, 0x89, 0x8a, 20_000
+	// The masking key is zero.
+	encodeFrame := func(kind byte, payloadSize int) []byte {
+		header := []byte{kind, 0x80 | byte(payloadSize)}
+		if payloadSize >= 126 {
+			header = binary.BigEndian.AppendUint16([]byte{kind, 0x80 | 126}, uint16(payloadSize))
+		}
+		return append(header, make([]byte, 4+payloadSize)...)
+	}
+	repeatFrame := func(kind byte, payloadSize int) []byte {
+		return bytes.Repeat(encodeFrame(kind, payloadSize), frameCount)
+	}
 	for name, example := range map[string]struct {
-		kind        byte
-		payloadSize int
-	}{"empty": {binaryFrame, 0}, "ping": {pingFrame, 0}, "pong": {pongFrame, 100}, "shortest message": {binaryFrame, 5}, "row": {binaryFrame, 100}} {
+		input     []byte
+		isLimited bool
+	}{
+		"empty": {repeatFrame(binaryFrame, 0), true}, "ping": {repeatFrame(pingFrame, 0), true}, "pong": {repeatFrame(pongFrame, 100), true},
+		"one byte": {repeatFrame(binaryFrame, 1), false}, "shortest message": {repeatFrame(binaryFrame, 5), false}, "row": {repeatFrame(binaryFrame, 100), false},
+		"large":               {bytes.Repeat(encodeFrame(binaryFrame, 60_000), 100), false},
+		"empty after payload": {bytes.Repeat(append(encodeFrame(binaryFrame, 8000), bytes.Repeat(encodeFrame(binaryFrame, 0), 2000)...), 20), true},
+	} {
 		t.Run(name, func(t *testing.T) {
 			runInVirtualTime(t, func(writer http.ResponseWriter, request *http.Request) {
 				if accepted := acceptTunnel(writer, request); accepted != nil {
@@ -64,11 +81,9 @@ func TestOnlyFramesWithoutPayloadAreLimited(t *testing.T) {
 				_, err = reader.ReadString('\n')
 				require.NoError(t, err)
 				go func() { _, _ = io.Copy(io.Discard, reader) }()
-				// The masking key is zero.
-				frame := append([]byte{example.kind, 0x80 | byte(example.payloadSize)}, make([]byte, 4+example.payloadSize)...)
 				_ = client.SetWriteDeadline(time.Now().Add(10 * time.Second))
-				_, err = client.Write(bytes.Repeat(frame, frameCount))
-				require.Equal(t, example.kind == binaryFrame && example.payloadSize > 0, err == nil, "error of the write: %v", err)
+				_, err = client.Write(example.input)
+				require.Equal(t, example.isLimited, err != nil, "error of the write: %v", err)
 			})
 		})
 	}

@@ -8,6 +8,8 @@
 
 **Fix.** `frameLimiter` reads the bytes of a connection that its payload does not account for at 1 KiB/s, and counts a pong as 64 bytes. A session is charged 1 µs for each frame with payload.
 
-**Cost.** After a burst of 16 KiB, a connection with more than about 14 pings a second, or with frames of under 3 bytes, is read slowly.
+**Cost.** After a burst of 16 KiB, a connection with more than about 14 pings a second is read slowly.
 
-**Tests.** `TestOnlyFramesWithoutPayloadAreLimited` and test/bugs/containment/empty_websocket_frames_delay_neighbor.
+**First attempt.** Each byte of payload paid for three of the transport. A second tester (a model) showed that this throttled frames of one byte, and let large messages pay for thousands of empty frames. A receipt now pays for its own bytes and one header.
+
+**Tests.** `TestOnlyFramesWithoutPayloadAreLimited` and test/bugs/containment/empty_websocket_frames_delay_neighbor, payload_credit_admits_empty_websocket_frames and clients/small_websocket_frames_are_throttled.
