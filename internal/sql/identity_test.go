@@ -1,6 +1,7 @@
 package sql_test
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -33,17 +34,14 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 			DECLARE listed refcursor := 'listed';
 			BEGIN OPEN listed FOR EXECUTE query; IF fetches_first THEN MOVE listed; END IF; END $$`)
 	for _, step := range []struct{ setup, statement, expectedCode string }{
-		{"DECLARE listed CURSOR WITH HOLD FOR SELECT count_notes(); SET ROLE member", "FETCH listed", "0A000"},
-		{"DECLARE listed SCROLL CURSOR FOR SELECT count_notes(); SET search_path = ''", "FETCH listed", "0A000"},
-		{"DECLARE listed SCROLL CURSOR FOR SELECT has_table_privilege('audit', 'SELECT'); SET ROLE member", "FETCH listed", "0A000"},
-		{"DECLARE listed SCROLL CURSOR FOR TABLE information_schema.tables; SET ROLE member", "FETCH listed", "0A000"},
+		{"DECLARE listed SCROLL CURSOR FOR SELECT count_notes() FROM note; FETCH listed; SET ROLE member", "FETCH listed", "0A000"},
+		{"DECLARE listed SCROLL CURSOR FOR TABLE information_schema.tables; CREATE TABLE later (); SET ROLE member", "FETCH listed", "0A000"},
 		{"DECLARE listed SCROLL CURSOR FOR SELECT id, now() FROM note; SET ROLE member; SET search_path = ''", "FETCH listed", ""},
 		{"DECLARE listed SCROLL CURSOR FOR SELECT count_notes(), random(); FETCH listed; SET ROLE member", "FETCH FIRST listed", "0A000"},
 		{"DECLARE listed CURSOR WITH HOLD FOR SELECT record_read(id) FROM note; FETCH ALL listed; SET app.audit = 'on'", "COMMIT", "0A000"},
 		{"DECLARE listed NO SCROLL CURSOR WITH HOLD FOR SELECT record_read(id) FROM note; FETCH ALL listed; SET app.audit = 'on'", "COMMIT", ""},
-		{"DECLARE listed CURSOR WITH HOLD FOR SELECT count_notes(); FETCH ALL listed; SET ROLE member; COMMIT", "FETCH FIRST listed", "0A000"},
 		{"SET ROLE member; SELECT open_query('SELECT count_notes()', true)", "FETCH RELATIVE 0 listed", "0A000"},
-		{"SET ROLE member; SELECT open_query('SELECT count_notes() FROM pg_class', false)", "FETCH listed", "0A000"},
+		{"SET ROLE member; SELECT open_query('SELECT count_notes() FROM pg_class', true)", "FETCH listed", "0A000"},
 		{"SET ROLE member; SELECT open_query('INSERT INTO audit VALUES (1) RETURNING count_notes()', false)", "FETCH listed", "0A000"},
 		{"SET ROLE member; SELECT open_query('SELECT relname FROM pg_class', false)", "FETCH listed", ""},
 	} {
@@ -52,6 +50,22 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 		session.Run(step.setup)
 		require.Equal(t, step.expectedCode, session.TryRun(step.statement), step.setup)
 		session.Run("ROLLBACK")
+	}
+}
+
+func TestCursorComputesItsRowsAgainUnderAnotherIdentity(t *testing.T) {
+	ownerURL, _ := startProtectedDatabase(t)
+	sqltest.Connect(t, ownerURL).Run(`CREATE TABLE audit (id int);
+		CREATE FUNCTION count_notes() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT count(*) FROM public.note); END'`)
+	for _, query := range []string{"SELECT public.count_notes()", "SELECT has_table_privilege('public.audit', 'SELECT')",
+		"SELECT count(*) FROM information_schema.tables", "SELECT current_schemas(false)::text"} {
+		for _, steps := range [][2]string{{"SCROLL CURSOR", "%s"}, {"CURSOR WITH HOLD", "%s"}, {"CURSOR WITH HOLD", "FETCH ALL listed; %s; COMMIT"}} {
+			session := sqltest.Connect(t, ownerURL)
+			session.Run("BEGIN; DECLARE listed " + steps[0] + " FOR " + query)
+			session.Run(fmt.Sprintf(steps[1], "SET ROLE member; SET search_path = ''"))
+			require.Equal(t, session.Run(query), session.Run("FETCH FIRST listed"), "%s with %v", query, steps)
+			session.Run("ROLLBACK")
+		}
 	}
 }
 
@@ -81,13 +95,19 @@ func TestIndexFunctionLeavesNothingInTheSession(t *testing.T) {
 	}
 }
 
-func TestIndexFunctionUsesTheLoginDefaultsOfTheOwner(t *testing.T) {
+func TestDeleteFindsTheEntriesOfAChangedFunction(t *testing.T) {
 	owner := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
-	owner.Run(`CREATE SCHEMA helpers; CREATE FUNCTION helpers.get_day(moment timestamptz) RETURNS date RETURN moment::date;
-		ALTER DATABASE app SET search_path = helpers; ALTER DATABASE app SET timezone = 'Asia/Tokyo';
-		CREATE FUNCTION get_key(moment timestamptz) RETURNS date LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN get_day(moment); END';
-		CREATE TABLE visit (moment timestamptz, EXCLUDE (get_key(moment) WITH =)); INSERT INTO visit VALUES ('2024-01-01 23:00Z')`)
-	require.Equal(t, "23P01", owner.TryRun("INSERT INTO visit VALUES ('2024-01-02 01:00Z')"))
-	owner.Run("INSERT INTO visit VALUES ('2024-01-01 01:00Z'); SET search_path = ''; DELETE FROM public.visit")
-	require.Equal(t, "0", owner.Run("SELECT count(*) FROM baltradb_check_indexes()"))
+	const function = "CREATE OR REPLACE FUNCTION get_key(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN %s; END $$"
+	owner.Run(fmt.Sprintf(function, "RETURN id") + `; CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE audit (id int);
+		CREATE FUNCTION record_call() RETURNS void LANGUAGE sql AS 'INSERT INTO audit VALUES (1)';
+		CREATE UNIQUE INDEX ON item (get_key(id)); CREATE INDEX ON item (get_key(id), id) WHERE get_key(id) % 2 = 0;
+		CREATE INDEX ON item ((1 / (id % 2))) WHERE get_key(id) % 2 = 1; CREATE INDEX ON item USING gin ((ARRAY[id, get_key(id)]));
+		INSERT INTO item SELECT generate_series(1, 40)`)
+	for _, body := range []string{"RETURN id + 1", "RETURN NULL", "RAISE 'failed'", "PERFORM record_call(); RETURN id"} {
+		owner.Run(fmt.Sprintf(function, body))
+		owner.Run("DELETE FROM item WHERE id IN (SELECT id FROM item ORDER BY id LIMIT 5)")
+		owner.Run(fmt.Sprintf(function, "RETURN id"))
+		require.Equal(t, "0", owner.Run("SELECT count(*) FROM baltradb_check_indexes()"), body)
+	}
+	require.Equal(t, "0", owner.Run("SELECT count(*) FROM audit"))
 }

@@ -9,11 +9,13 @@ A `WITH HOLD` cursor kept its rows after `SET ROLE` or `SET search_path`. After 
 PostgreSQL computes rows at `FETCH`. An execution also cached `current_user` until a setting changed, which leaving a definer does not do.
 
 **Fix.** A PL/pgSQL cursor with a stable or user-defined call computes each row at its first `FETCH`, and buffers it. `EXECUTE` is checked for the role that has started the query, as in PostgreSQL.
-A cursor whose rows are computed in advance gives `0A000` after a change of the role, or of the path, on which they can depend. So does a second fetch of a buffered row.
-A function with its own role or path may count the rows and return the rewound cursor, so its cursor keeps a second execution, which computes them again from the start.
+Literals such as `'t'::regclass`, and the bodies of SQL functions that PostgreSQL inlines, are resolved with that role and its path.
+A cursor without side effects keeps a second execution, which computes its rows again once they belong to another role or path. It gives `0A000` if the rows before its position then differ.
 
-**Failed attempt.** With only the first change, a cursor whose query calls a private function gave `42501` to the fetching role.
+**Failed attempts.** With only the first change, a cursor whose query calls a private function gave `42501` to the fetching role. The next version resolved literals and inlined functions at `FETCH`, which named another table
+or lost rows, as an independent tester (a model) found. It also gave `0A000` for every row that was computed in advance or fetched twice.
 
-**Cost.** The errors of such a query move from `OPEN` to `FETCH`, as in PostgreSQL. The `0A000` also reaches cursors whose functions would have returned the same rows.
+**Cost.** The errors of such a query move from `OPEN` to `FETCH`, as in PostgreSQL. Its cursor starts two executions.
 
-**Tests.** `TestSQL/access/cursors`, `TestCursorRefusesTheRowsOfAnotherIdentity`, test/bugs/sql/definer_cursor_runs_as_owner, definer_cursor_needs_execute_of_fetcher and held_cursor_keeps_search_path_and_role.
+**Tests.** `TestSQL/access/cursors`, `TestCursorRefusesTheRowsOfAnotherIdentity`, `TestCursorComputesItsRowsAgainUnderAnotherIdentity`, test/bugs/sql/definer_cursor_runs_as_owner, definer_cursor_needs_execute_of_fetcher,
+held_cursor_keeps_search_path_and_role, returned_cursor_resolves_regclass_at_fetch and definer_cursor_over_sql_function_loses_rows.

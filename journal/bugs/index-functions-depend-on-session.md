@@ -8,14 +8,20 @@ revealed another, and a cascade ran the role's code as the child's owner. `DELET
 **Cause.** An old entry is found by computing its key again, which PostgreSQL never does. That ran in the session's context, for every index and generated column, whichever columns had changed.
 
 **Fix.** An update skips an index whose inputs are identical. It computes a generated column only if it assigns an input or has a `BEFORE` trigger, as in PostgreSQL.
-Every evaluation of an index expression with user code, in a write, a build, an exclusion check or `baltradb_check_indexes`, runs in the [restricted mode](maintenance-runs-role-code.md) with the owner's login defaults.
-The writer needs `EXECUTE` only for a new entry.
+A new entry is computed as in PostgreSQL, with the session's role and settings. The old key of an index with user code is only a hint. It is computed read-only in the
+[restricted mode](maintenance-runs-role-code.md), which hides the writer's objects, and its notices and errors are dropped. The writer reads the entry, and scans the index unless that points to the row.
+A predicate with user code is ignored for the hint, so that the read decides. From its second scan on, a statement keeps the index's entries in memory. This needs no new format, and finds the entries of any release.
 
-**Rejected.** PostgreSQL's `pg_catalog, pg_temp` would fail each insert whose function calls a helper without a schema, which PostgreSQL accepts. The owner's path alone would let a role with `CREATE` on `public`
-add an overload, so unqualified names also ignore the objects of other roles.
+**Failed attempt.** Every evaluation ran as the table's owner, with that role's login defaults and a composed `search_path`. An independent tester (a model) showed that the keys then differed from the values of queries,
+from the entries of 063643c6, and from those before an `ALTER DATABASE ... SET`. A function's own `search_path` ran a writer's temporary domain as the owner. No fixed context equals that of the session which wrote the entry.
 
-**Cost.** About 1 µs for each evaluation: an inserted row took 4.1 to 6.3 µs in place of 3.2 to 5.5, in three alternating runs on a busy machine.
-A function that is declared `IMMUTABLE` no longer sees the session's settings, so its existing entries can need `REINDEX`.
+**Cost.** One storage request for each such index of a deleted or changed row: a `DELETE` of 10,000 rows took 0.82 s in place of 0.07 s, in one run on a busy machine.
+Where the hint fails, the write scans the index, and holds the read locks of that scan. A GIN index over a `timestamptz` column or a setting is always scanned,
+because a hint can be a subset of the row's terms.
 
-**Tests.** `TestSQL/access/index_functions`, `TestIndexFunctionUsesTheLoginDefaultsOfTheOwner`, test/bugs/roles/delete_under_other_search_path_corrupts_index, update_reveals_unreadable_column,
-write_requires_execute_on_index_function and cascade_runs_role_code_as_owner.
+**Limits.** A GIN function that gives such a subset for another reason, such as a new body, leaves postings behind until `REINDEX`. The search of an exclusion constraint evaluates stored rows in the writer's
+session, as PostgreSQL does, but can visit more rows.
+
+**Tests.** `TestSQL/access/index_functions`, `TestDeleteFindsTheEntriesOfAChangedFunction`, test/bugs/roles/delete_under_other_search_path_corrupts_index, update_reveals_unreadable_column,
+write_requires_execute_on_index_function, cascade_runs_role_code_as_owner and index_function_with_path_runs_writer_code, and test/bugs/sql/index_function_resolves_helper_of_other_schema,
+index_scan_disagrees_with_function_call, upgrade_corrupts_function_index and database_default_corrupts_function_index.

@@ -24,6 +24,8 @@ type SearchPath struct {
 	RoleOID OID
 	// TrustedOwnerOIDs, unless it is nil, hides the objects of all other roles from unqualified names.
 	TrustedOwnerOIDs []OID
+	// HidesOnlyTemporary limits that to temporary objects.
+	HidesOnlyTemporary bool
 }
 
 // MakeSearchPath returns a path that needs no privilege.
@@ -31,12 +33,13 @@ func MakeSearchPath(schemas ...string) SearchPath { return SearchPath{Schemas: s
 
 // Equal reports whether both paths find the same objects in any catalog.
 func (p SearchPath) Equal(other SearchPath) bool {
-	return p.RoleOID == other.RoleOID && slices.Equal(p.Schemas, other.Schemas) && slices.Equal(p.TrustedOwnerOIDs, other.TrustedOwnerOIDs)
+	return p.RoleOID == other.RoleOID && slices.Equal(p.Schemas, other.Schemas) && p.HidesOnlyTemporary == other.HidesOnlyTemporary &&
+		slices.Equal(p.TrustedOwnerOIDs, other.TrustedOwnerOIDs)
 }
 
 // IsHidden reports whether path.TrustedOwnerOIDs hides the object with the given OID from a name whose qualifier is schemaName.
 func (c *Catalog) IsHidden(path SearchPath, schemaName string, oid OID) bool {
-	if path.TrustedOwnerOIDs == nil || schemaName != "" || oid < FirstUserOID {
+	if path.TrustedOwnerOIDs == nil || schemaName != "" || oid < FirstUserOID || path.HidesOnlyTemporary && !IsTemporary(oid) {
 		return false
 	}
 	object := c.GetObject(oid)

@@ -59,7 +59,7 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 			return err
 		}
 	default:
-		if err := e.materializeBeforeFetch(cursor); err != nil {
+		if err := e.materializeRepeatableCursor(cursor, node.Query); err != nil {
 			return err
 		}
 	}
@@ -72,6 +72,26 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 	return e.Portals.AddPortal(node.Portalname, cursor)
 }
 
+// materializeRepeatableCursor is materializeBeforeFetch for a query that can be computed again under another role or search_path.
+func (e *Executor) materializeRepeatableCursor(cursor *portal.Portal, query *pg.Node) error {
+	readCount := e.environment.GetIdentityReadCount()
+	if err := e.materializeBeforeFetch(cursor); err != nil || !canComputeAgain(cursor.Compiled) ||
+		!cursor.Compiled.DependsOnIdentity(e.environment, readCount) {
+		return err
+	}
+	second := &portal.Portal{Binding: cursor.Binding, CanSuspend: true}
+	err := e.bindAndStartQuery(second, query, "SELECT")
+	if err == nil {
+		cursor.KeepSpareSource(second.Cursor, e.environment)
+	}
+	return err
+}
+
+// canComputeAgain reports whether a second execution of statement has no side effect.
+func canComputeAgain(statement *exec.Statement) bool {
+	return statement.Volatility != builtins.Volatile && !statement.ModifiesData && !statement.LocksRows
+}
+
 // materializeVolatileCursor leaves the rows of a held cursor to FETCH and COMMIT only if they have side effects, because their
 // reads could fail the COMMIT.
 func (e *Executor) materializeVolatileCursor(cursor *portal.Portal, query *pg.Node) error {
@@ -80,7 +100,7 @@ func (e *Executor) materializeVolatileCursor(cursor *portal.Portal, query *pg.No
 			return err
 		}
 	}
-	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.Cursors.GetEffectCount, e.environment.GetComparableIdentity)
+	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.Cursors.GetEffectCount, e.environment)
 	return nil
 }
 
@@ -120,7 +140,11 @@ func (e *Executor) materializeBeforeFetch(cursor *portal.Portal) error {
 	if cursor.Compiled.ReadsFilteredRelation() {
 		e.environment.RecordRoleRead()
 	}
+	readCount := e.environment.GetIdentityReadCount()
 	err := e.materializeCursor(cursor)
+	if !cursor.Compiled.DependsOnIdentity(e.environment, readCount) {
+		delete(reads, &e.environment.SearchPath)
+	}
 	cursor.WatchSession(reads.Watch())
 	return err
 }
@@ -254,14 +278,30 @@ func (e *Executor) closeCursor(name string) (string, error) {
 
 // The cursors that PL/pgSQL opens are portals of the session, so a function can return one to the client.
 
-func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error) {
+func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error,
+	startAgain func() (*exec.Cursor, error)) (string, error) {
 	return h.addRoutineCursor(name, statement.Columns, portal.Execution{}, func(cursor *portal.Portal) error {
-		if statement.CallsSessionFunctions() || statement.ReadsFilteredRelation() {
-			access := h.environment.Access
-			cursor.WatchSession(func() bool { return h.environment.Access != access })
+		environment := h.environment
+		access, readCount := environment.Access, environment.GetIdentityReadCount()
+		if err := cursor.Materialize(environment.Meter.GetMemoryAccount(), fill); err != nil || !statement.DependsOnIdentity(environment, readCount) {
+			return err
 		}
-		return cursor.Materialize(h.environment.Meter.GetMemoryAccount(), fill)
+		cursor.WatchSession(func() bool { return environment.Access != access })
+		return h.keepSpareSource(cursor, statement, startAgain)
 	})
+}
+
+// keepSpareSource lets cursor compute its rows again for the role that fetches, unless statement can have side effects.
+func (h *host) keepSpareSource(cursor *portal.Portal, statement *exec.Statement, startAgain func() (*exec.Cursor, error)) error {
+	if !canComputeAgain(statement) {
+		return nil
+	}
+	second, err := startAgain()
+	if err == nil {
+		cursor.Compiled = statement
+		cursor.KeepSpareSource(second, h.environment)
+	}
+	return err
 }
 
 func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool,
@@ -271,18 +311,8 @@ func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows 
 			return nil
 		}
 		// With a constant effect count, a repeated fetch returns the buffered row.
-		cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 }, h.environment.GetComparableIdentity)
-		// A function can count the rows under its own role or search_path, and return the rewound cursor.
-		session := &h.Runner.Session
-		isIdentityLocal := session.HasDefiner() || session.GetSettings().SearchPathText != session.GetSessionSettings().SearchPathText
-		if !isIdentityLocal || statement.Volatility == builtins.Volatile {
-			return nil
-		}
-		second, err := startAgain()
-		if err == nil {
-			cursor.KeepSpareSource(second)
-		}
-		return err
+		cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 }, h.environment)
+		return h.keepSpareSource(cursor, statement, startAgain)
 	})
 }
 

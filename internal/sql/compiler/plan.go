@@ -111,6 +111,9 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cach
 		hash = maphash.Comparable(cache.Seed, [2]uint64{hash, maphash.String(cache.Seed, name)})
 		keySize += int(unsafe.Sizeof(name)) + len(name)
 	}
+	for _, oid := range searchPath.TrustedOwnerOIDs {
+		hash = maphash.Comparable(cache.Seed, [2]uint64{hash, uint64(oid)})
+	}
 	cached, _ := c.caches.plans.Get(hash)
 	if !cached.hasInputs(key, searchPath) {
 		if !isExemptQuery(key.text) {

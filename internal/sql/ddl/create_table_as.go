@@ -124,9 +124,10 @@ func (t *tableEditor) loadRows(options plan.Options, query *pg.Node) (rowCount i
 	if err != nil {
 		return 0, err
 	}
+	literalPath := t.SearchPath
 	err = t.writeRows(func(saved *catalog.Table, writer *table.Writer) error {
 		load := func() error {
-			return t.runStatement(statement, func(row []types.Datum) error {
+			return t.runStatementOfPath(statement, literalPath, func(row []types.Datum) error {
 				rowCount++
 				_, err := writer.InsertRow(t.StatementContext, t.Txn, row)
 				return err

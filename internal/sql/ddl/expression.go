@@ -136,11 +136,17 @@ func (v *evaluators) close() {
 
 // runStatement calls visit for each row of a statement.
 func (e *executor) runStatement(statement *exec.Statement, visit func(row []types.Datum) error) error {
+	return e.runStatementOfPath(statement, e.SearchPath, visit)
+}
+
+// runStatementOfPath is runStatement for a statement that was bound with literalPath.
+func (e *executor) runStatementOfPath(statement *exec.Statement, literalPath catalog.SearchPath, visit func(row []types.Datum) error) error {
 	cursor, err := statement.Start(e.Environment, e.arguments.Values)
 	if err != nil {
 		return err
 	}
 	defer cursor.Close()
+	cursor.SetLiteralPath(literalPath)
 	for {
 		row, err := cursor.Next()
 		if row == nil || err != nil {

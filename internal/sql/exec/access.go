@@ -31,9 +31,7 @@ func (e *Environment) checkExecute(roleOID, functionOID catalog.OID) error {
 // authorizeCall requires EXECUTE on a user-defined function. As in PostgreSQL, a query has the privileges of the role that
 // has started it, whichever role fetches its rows.
 func (e *execution) authorizeCall(call *builtins.Call) error {
-	if e.skipsExecuteCheck {
-		return nil
-	} else if e.statement == nil {
+	if e.statement == nil {
 		return e.environment.checkExecute(e.environment.Access.RoleOID, call.Function.OID)
 	}
 	return e.environment.checkExecute(e.startRoleOID, call.Function.OID)
@@ -43,6 +41,8 @@ func (e *execution) authorizeCall(call *builtins.Call) error {
 func (e *execution) callUserFunction(call *builtins.Call, args []types.Datum) (types.Datum, error) {
 	if err := e.authorizeCall(call); err != nil {
 		return types.Null, err
+	} else if e.needsStartIdentity(call) {
+		return e.callInlinedFunction(call, args)
 	}
 	return e.environment.Routines.CallFunction(e.environment, call, args)
 }

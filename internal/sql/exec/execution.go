@@ -34,8 +34,6 @@ type execution struct {
 	parameters []types.Datum
 	// lockedTables are those whose rows the plan changes or locks after a scan.
 	lockedTables []*catalog.Table
-	// skipsExecuteCheck is set if the caller authorizes the calls of user-defined functions.
-	skipsExecuteCheck bool
 
 	// These are set from attach until detach.
 	environment *Environment
@@ -44,8 +42,13 @@ type execution struct {
 	// literalLocation and literalTime are the time zone and the transaction time with which the statement was parsed.
 	literalLocation *time.Location
 	literalTime     int64
-	// startRoleOID was the current user at attach.
+	// literalPath resolves the names in the statement's literals, such as 't'::regclass.
+	literalPath catalog.SearchPath
+	// startRoleOID and startPath were the current user and the search path at attach.
 	startRoleOID catalog.OID
+	startPath    catalog.SearchPath
+	// inlinableFunctions caches isInlinable.
+	inlinableFunctions map[*catalog.Function]bool
 	// savepoint hides the statement's own writes from its reads.
 	savepoint kv.Savepoint
 	// candidatesSeenAt is kv.ReadOptions.SeenAt.
@@ -86,7 +89,7 @@ func (e *execution) initialize(binding *plan.Binding) {
 func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	e.environment, e.context, e.meter = environment, &environment.Context, environment.Meter
 	e.literalLocation, e.literalTime = environment.Location, environment.TransactionTime
-	e.startRoleOID = environment.Access.RoleOID
+	e.startRoleOID, e.startPath, e.literalPath = environment.Access.RoleOID, environment.SearchPath, environment.SearchPath
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
 	}
@@ -113,6 +116,7 @@ func (e *execution) detach() {
 	}
 	e.release(e.reservedSize)
 	e.environment, e.context, e.meter, e.savepoint = nil, nil, nil, 0
+	e.startPath, e.literalPath, e.inlinableFunctions = catalog.SearchPath{}, catalog.SearchPath{}, nil
 }
 
 // addCloser registers a function that clears an operator's state at the end of every execution.

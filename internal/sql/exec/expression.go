@@ -193,6 +193,11 @@ func (e *execution) getCastFunc(expr *plan.Expr) builtins.UnaryFunc {
 		sessionLocation, transactionTime := ctx.Location, ctx.TransactionTime
 		ctx.Location, ctx.TransactionTime = e.literalLocation, e.literalTime
 		defer func() { ctx.Location, ctx.TransactionTime = sessionLocation, transactionTime }()
+		if e.statement != nil && !e.environment.SearchPath.Equal(e.literalPath) {
+			sessionPath := e.environment.SearchPath
+			e.environment.SearchPath = e.literalPath
+			defer func() { e.environment.SearchPath = sessionPath }()
+		}
 		return expr.Cast.Eval(ctx, text)
 	}
 }

@@ -30,6 +30,8 @@ type tableFunction struct {
 	memory       memoryCharge
 	bufferedRows []types.Datum
 	suspended    SuspendedCall
+	// isInlinableSite is set if the call's position and arguments allow PostgreSQL to inline it.
+	isInlinableSite bool
 }
 
 func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
@@ -44,6 +46,8 @@ func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
 			function.args.eager = e.compileList([]*plan.Expr{expr})
 		} else {
 			function.args = e.compileArguments(expr)
+			function.isInlinableSite = !definition.IsInSelectList && len(node.Functions) == 1 && node.Ordinality == 0 &&
+				!expr.IsVolatile() && !expr.ContainsKind(plan.ExprSubquery)
 			if !isUserFunction(expr.Call) {
 				width = len(expr.Call.Columns)
 			} else if definition.IsInSelectList && e.isObservedBy(expr.Call.Function) {
@@ -108,7 +112,12 @@ func (f *tableFunction) open() error {
 		if err := e.authorizeCall(call); err != nil {
 			return err
 		}
-		if f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList); err != nil {
+		if f.isInlinableSite && e.needsStartIdentity(call) {
+			f.suspended, err = e.startInlinedCall(call, args)
+		} else {
+			f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList)
+		}
+		if err != nil {
 			return err
 		} else if f.suspended != nil {
 			f.iterator = e.trackCallerWrites(call.Function, f.suspended.ReadRow)

@@ -1,26 +1,41 @@
 package exec
 
 import (
+	"slices"
+
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// NewIndexEvaluator is NewEvaluator for a key or the predicate of an index of definition. Its functions run in a RestrictedMode.
+func canRunUserCode(expression *plan.Expression) bool {
+	return expression.CallsUserFunctions || expression.Root.ContainsKind(plan.ExprDomain)
+}
+
+// NewIndexEvaluator is NewEvaluator for a key or the predicate of an index of definition, in a statement that builds or checks it.
+// Its functions run in a RestrictedMode.
 func NewIndexEvaluator(environment *Environment, definition *catalog.Table, expression *plan.Expression) *Evaluator {
 	v := NewEvaluator(environment, expression)
-	if !expression.CallsUserFunctions && !expression.Root.ContainsKind(plan.ExprDomain) {
-		return v
+	if canRunUserCode(expression) {
+		v.restrictEvaluation(definition, false)
 	}
+	return v
+}
+
+// restrictEvaluation makes v run in the RestrictedMode of an index of definition.
+func (v *Evaluator) restrictEvaluation(definition *catalog.Table, isHint bool) {
 	var mode *RestrictedMode
 	v.execution.addCloser(func() { mode = nil })
 	evaluate := v.evaluate
 	v.evaluate = func() (value types.Datum, err error) {
 		environment := v.execution.environment
 		if mode == nil {
-			if mode, err = environment.newIndexMode(definition, expression.FunctionOIDs); err != nil {
+			if mode, err = environment.newIndexMode(definition, v.expression.FunctionOIDs); err != nil {
 				return value, err
 			}
+			mode.IsHint = isHint
 		}
 		err = environment.RunRestricted(mode, func() (err error) {
 			value, err = evaluate()
@@ -28,52 +43,41 @@ func NewIndexEvaluator(environment *Environment, definition *catalog.Table, expr
 		})
 		return value, err
 	}
-	return v
 }
 
-// addIndexEvaluator leaves the check of EXECUTE to authorizeIndexFunctions, because the removal of an entry needs no privilege.
-func (w *tableWriter) addIndexEvaluator(text string) *Evaluator {
-	evaluator := NewIndexEvaluator(w.queue.environment, w.target.Table, w.target.IndexExpressions[text])
-	evaluator.execution.skipsExecuteCheck = true
-	w.evaluators = append(w.evaluators, evaluator)
-	return evaluator
+// compileHint is a table.HintCompiler. PostgreSQL evaluates nothing for an old row, so the writer receives no notice or error of
+// a hint, and none of the writer's code runs.
+func (w *tableWriter) compileHint(index *catalog.Index, text string) (table.Expression, bool) {
+	expression, definition := w.target.IndexExpressions[text], w.target.Table
+	evaluator, isReliable := w.addEvaluator(expression), !canRunUserCode(expression)
+	// The postings of a hint can all exist although the row has more, so those must not depend on the session.
+	needsExactValue := index.IsInverted() && !isReliable
+	if needsExactValue && slices.ContainsFunc(listInputPositions(expression), func(position int) bool {
+		return containsZonedTime(definition.Columns[position].Type)
+	}) {
+		return func([]types.Datum) (types.Datum, error) { return types.Null, table.ErrNoHint }, false
+	}
+	if !isReliable {
+		evaluator.restrictEvaluation(definition, true)
+	}
+	return func(row []types.Datum) (types.Datum, error) {
+		environment, reads := w.environment, SessionReads{}
+		sendNotice, outerReads := environment.SendNotice, environment.SessionReads
+		environment.SendNotice, environment.SessionReads = func(*sqlstate.Error) {}, reads
+		defer func() { environment.SendNotice, environment.SessionReads = sendNotice, outerReads }()
+		value, err := evaluator.Evaluate(row)
+		// Every call reads the search_path, and a SET clause reads it by name.
+		delete(reads, &environment.SearchPath)
+		delete(reads, "search_path")
+		if IsCatchable(err) || err == nil && needsExactValue && len(reads) > 0 {
+			return types.Null, table.ErrNoHint
+		}
+		return value, err
+	}, isReliable
 }
 
-// authorizeIndexFunctions requires EXECUTE on the functions that compute the new entries of row. oldRow is nil for a new row.
-func (w *tableWriter) authorizeIndexFunctions(oldRow, row []types.Datum) error {
-	if !w.target.CallsUserFunctions {
-		return nil
-	}
-	for _, encoder := range w.rows.ListEncoders() {
-		if oldRow != nil && encoder.IsUnaffected(oldRow, row) {
-			continue
-		}
-		if err := w.authorizeIndexExpression(encoder.Index.Predicate); err != nil {
-			return err
-		}
-		for _, key := range encoder.Index.Keys {
-			denial := w.authorizeIndexExpression(key.Expression)
-			if denial == nil {
-				continue
-			}
-			if isIndexed, err := encoder.IsIndexed(row); err != nil {
-				return err
-			} else if isIndexed {
-				return denial
-			}
-		}
-	}
-	return nil
-}
-
-func (w *tableWriter) authorizeIndexExpression(text string) error {
-	if text == "" {
-		return nil
-	}
-	for _, oid := range w.target.IndexExpressions[text].FunctionOIDs {
-		if err := w.environment.checkExecute(w.environment.Access.RoleOID, oid); err != nil {
-			return err
-		}
-	}
-	return nil
+// containsZonedTime reports whether a value of t holds a timestamptz.
+func containsZonedTime(t *types.Type) bool {
+	return t.Is(types.TimestampTZ) || t.Element != nil && containsZonedTime(t.Element) ||
+		slices.ContainsFunc(t.Fields, func(field types.Field) bool { return containsZonedTime(field.Type) })
 }

@@ -21,7 +21,7 @@ type ConflictQuery struct {
 	scope     ConflictScope
 	// rangePosition is the result of findRangeKey. Unless it is -1, the statement is that of formatRangeQuery.
 	rangePosition int
-	// restrictedTable is the index's table if its expressions can run a user's function, and otherwise nil.
+	// restrictedTable is nil, or the index's table if the query validates it and its expressions can run a user's function.
 	restrictedTable *catalog.Table
 }
 
@@ -75,7 +75,7 @@ func CompileConflictQuery(environment *Environment, definition *catalog.Table, i
 	}
 	statement, err := Compile(options, node)
 	query := &ConflictQuery{statement: statement, keyCount: len(index.Keys), scope: scope, rangePosition: rangePosition}
-	if err == nil && index.HasExpressions() && (statement.CallsUserFunctions || len(statement.TypeDefinerOIDs) > 0) {
+	if err == nil && scope == ConflictOfAnyRow && index.HasExpressions() && (statement.CallsUserFunctions || len(statement.TypeDefinerOIDs) > 0) {
 		query.restrictedTable = definition
 	}
 	return query, err

@@ -50,7 +50,7 @@ func getChangedKey(encoder *table.IndexEncoder, oldRow, row []types.Datum) ([]ty
 		return nil, err
 	}
 	values = slices.Clone(values)
-	if oldRow != nil {
+	if oldRow != nil && encoder.HasReliableKeys() {
 		if oldValues, _, err := encoder.GetKeyValues(oldRow); err != nil || slices.EqualFunc(oldValues, values, types.AreIdentical) {
 			return nil, err
 		}

@@ -101,8 +101,9 @@ func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWri
 	w.rows, err = table.NewWriter(table.WriterOptions{
 		Reporter: table.Reporter{Table: target.Table, SchemaName: target.SchemaName},
 		Compile: func(text string) (table.Expression, error) {
-			return w.addIndexEvaluator(text).Evaluate, nil
+			return w.addEvaluator(target.IndexExpressions[text]).Evaluate, nil
 		},
+		CompileHint:        w.compileHint,
 		ListInputPositions: func(text string) []int { return listInputPositions(target.IndexExpressions[text]) },
 	})
 	return w, err
@@ -281,7 +282,7 @@ func (w *tableWriter) completeRow(oldRow, row []types.Datum, assignedPositions, 
 			return w.getReporter().NewCheckViolation(definition.Checks[i].Name, row)
 		}
 	}
-	return cmp.Or(w.authorizeIndexFunctions(oldRow, row), w.environment.Meter.Step(w.stepsPerRow))
+	return w.environment.Meter.Step(w.stepsPerRow)
 }
 
 // prepareInsert makes row final and valid. It returns false if a trigger skips the row.
@@ -377,7 +378,7 @@ func (w *tableWriter) deleteRow(old storedRow) (bool, error) {
 		return false, err
 	}
 	w.recordRowChange(old.key)
-	if err := w.rows.DeleteRow(w.environment.Txn, old.key, old.values); err != nil {
+	if err := w.rows.DeleteRow(w.environment.StatementContext, w.environment.Txn, old.key, old.values); err != nil {
 		return false, err
 	}
 	if err := cmp.Or(w.queueBeforeForeignKeys(catalog.TriggerOnDelete, old.values, nil, nil), w.queueRemovals(old.values, nil)); err != nil {

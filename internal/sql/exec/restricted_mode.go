@@ -15,8 +15,10 @@ import (
 type RestrictedMode struct {
 	OwnerOID catalog.OID
 	Settings *settings.Values
-	// TrustedOwnerOIDs is that of the catalog.SearchPath, unless a function sets its own search_path.
+	// TrustedOwnerOIDs is that of the catalog.SearchPath. Under a function's own search_path, it hides only temporary objects.
 	TrustedOwnerOIDs []catalog.OID
+	// IsHint makes the mode read-only, and applies all of TrustedOwnerOIDs under any search_path.
+	IsHint bool
 }
 
 // newRestrictedMode replaces the search_path of values by schemaNames and pg_temp. functionOIDs are those that the relation calls.
@@ -51,20 +53,10 @@ func (e *Environment) NewViewMode(view *catalog.Table, functionOIDs []catalog.OI
 	return e.newRestrictedMode(view, functionOIDs, e.Identity.GetSettings(), []string{catalog.SystemSchemaName})
 }
 
-// newIndexMode returns the mode of an index expression. An entry is found by computing its key again, so nothing that affects
-// a value depends on the session. PostgreSQL resolves the names of a write under the session's search_path, and the path lists the
-// schemas that such a session is likely to have.
+// newIndexMode returns the mode of an index expression. Its values must equal those of the session's writes and queries, so it keeps
+// the session's settings, and only appends to the search_path.
 func (e *Environment) newIndexMode(definition *catalog.Table, functionOIDs []catalog.OID) (*RestrictedMode, error) {
-	values := settings.Defaults
-	if owner := e.Catalog.GetRole(definition.GetOwner()); owner != nil {
-		values = values.WithValidAssignments(e.Catalog.GetSessionDefaults(owner))
-	}
-	const messageLevelName = "client_min_messages"
-	messageLevel, _ := e.Identity.GetSettings().Get(messageLevelName)
-	values, err := values.With(messageLevelName, messageLevel)
-	if err != nil {
-		return nil, err
-	}
+	values := e.Identity.GetSettings()
 	schemaNames := slices.Clone(values.SearchPath)
 	for _, function := range e.listFunctions(functionOIDs) {
 		schemaNames = append(schemaNames, e.Catalog.GetSchemaName(function))

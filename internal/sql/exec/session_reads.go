@@ -29,6 +29,7 @@ func (r SessionReads) Watch() (hasChanged func() bool) {
 
 // RecordRoleRead adds the current user to SessionReads.
 func (e *Environment) RecordRoleRead() {
+	e.calls.identityReadCount++
 	if e.SessionReads != nil {
 		e.SessionReads[&e.Access] = func() any { return e.Access }
 	}
@@ -36,9 +37,19 @@ func (e *Environment) RecordRoleRead() {
 
 // RecordIdentityRead adds the current user and the search_path to SessionReads, for code that resolves names.
 func (e *Environment) RecordIdentityRead() {
+	e.calls.identityReadCount++
 	if e.SessionReads != nil {
 		e.SessionReads[&e.SearchPath] = e.GetComparableIdentity
 	}
+}
+
+// GetIdentityReadCount counts the calls of RecordRoleRead and RecordIdentityRead.
+func (e *Environment) GetIdentityReadCount() uint64 { return e.calls.identityReadCount }
+
+// DependsOnIdentity reports whether the rows that s has computed since GetIdentityReadCount returned startCount can depend on the
+// current user or the search_path.
+func (s *Statement) DependsOnIdentity(environment *Environment, startCount uint64) bool {
+	return s.Volatility != builtins.Immutable && environment.GetIdentityReadCount() != startCount || s.ReadsFilteredRelation()
 }
 
 // GetComparableIdentity returns a value that differs for each current user and search_path.

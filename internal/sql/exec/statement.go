@@ -148,6 +148,9 @@ func (c *Cursor) SetLiteralLocation(location *time.Location) { c.literalLocation
 // SetLiteralTime sets, before the first Next, the value of the literal 'now'.
 func (c *Cursor) SetLiteralTime(timestamp int64) { c.literalTime = timestamp }
 
+// SetLiteralPath sets, before the first Next, the search path with which the statement was bound.
+func (c *Cursor) SetLiteralPath(path catalog.SearchPath) { c.literalPath = path }
+
 // SetRowGoal announces, before the first Next, that the caller is likely to stop after rowCount rows.
 func (c *Cursor) SetRowGoal(rowCount int) { c.rowGoal = rowCount }
 

@@ -132,20 +132,19 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 func (f *frame) createCursor(name string, planned *query, parameters []types.Datum) (string, error) {
 	isVolatile := planned.Volatility == builtins.Volatile
 	readsSession := !isVolatile && planned.CallsSessionFunctions() && !planned.ReadsSystemRelation()
+	start := func() (*exec.Cursor, error) { return f.startQuery(planned, parameters) }
 	if (isVolatile || readsSession) && !planned.ModifiesData {
-		rows, err := f.startQuery(planned, parameters)
+		rows, err := start()
 		if err != nil {
 			return "", err
 		}
 		isBuffered := !planned.LocksRows && (readsSession || f.canEndTransaction())
-		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, isBuffered, func() (*exec.Cursor, error) {
-			return f.startQuery(planned, parameters)
-		})
+		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, isBuffered, start)
 	}
 	return f.runtime.host.OpenCursor(name, planned.Statement, func(addRow func([]types.Datum) error) error {
 		_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
 		return err
-	})
+	}, start)
 }
 
 func (f *frame) getCursorName(slot int) (string, error) {

@@ -7,6 +7,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -22,11 +23,13 @@ type scrollState struct {
 	// getEffectCount is set from MaterializeLazily until Persist, and returned startEffectCount at first.
 	getEffectCount   func() int
 	startEffectCount int
-	// getIdentity is set from MaterializeLazily until Persist. It returned rowIdentity for the rows after outdatedRowCount.
-	getIdentity func() any
+	// environment is set from MaterializeLazily until Persist. It had rowIdentity for the rows after outdatedRowCount.
+	environment *exec.Environment
 	rowIdentity any
+	// dependsOnIdentity is set once the computation of a row has read the role or the search_path.
+	dependsOnIdentity bool
 	// spareSource is nil, or set from KeepSpareSource until it becomes source or the transaction ends.
-	spareSource *Execution
+	spareSource *spareSource
 	// hasEffects is set once the computation of a row has had one.
 	hasEffects bool
 	// outdatedRowCount is the number of first rows that PostgreSQL may compute again, with another result.
@@ -107,6 +110,12 @@ func (p *Portal) computeRows(position int64) error {
 	p.HasFailed = true
 	scroll.markRowsOfOtherIdentity()
 	previousEffectCount := scroll.getEffectCount()
+	if environment := scroll.environment; environment != nil {
+		readCount := environment.GetIdentityReadCount()
+		defer func() {
+			scroll.dependsOnIdentity = scroll.dependsOnIdentity || p.Compiled.DependsOnIdentity(environment, readCount)
+		}()
+	}
 	for scroll.source != nil && int64(len(scroll.rows)) < position {
 		row, err := scroll.source.NextRow()
 		if row != nil && err == nil {
@@ -132,12 +141,14 @@ var (
 )
 
 func (c *scrollState) markRowsOfOtherIdentity() {
-	if c.getIdentity == nil {
+	if c.environment == nil {
 		return
 	}
-	if identity := c.getIdentity(); identity != c.rowIdentity {
-		c.outdatedRowCount, c.rowIdentity = int64(len(c.rows)), identity
+	identity := c.environment.GetComparableIdentity()
+	if identity != c.rowIdentity && c.dependsOnIdentity {
+		c.outdatedRowCount = int64(len(c.rows))
 	}
+	c.rowIdentity = identity
 }
 
 func (c *scrollState) markOutdatedRows() {
@@ -150,6 +161,8 @@ func (c *scrollState) markOutdatedRows() {
 // seekRow moves a materialized cursor to position, and returns the row there or nil.
 func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 	if err := p.prepareMove(position); err != nil {
+		return nil, err
+	} else if err := p.continueUnderNewIdentity(position); err != nil {
 		return nil, err
 	} else if p.scroll.isSessionOutdated(position) {
 		return nil, errSessionChanged
@@ -172,9 +185,9 @@ func (p *Portal) seekNextRow() ([]types.Datum, error) {
 
 // MaterializeLazily makes the started query of p a cursor that can move in both directions. It computes each row when
 // the cursor first reaches it, or in Persist. The result of getEffectCount changes with each side effect of the session,
-// and that of getIdentity with its role and its search_path.
-func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCount func() int, getIdentity func() any) {
-	p.scroll.getIdentity, p.scroll.rowIdentity = getIdentity, getIdentity()
+// whose environment is given.
+func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCount func() int, environment *exec.Environment) {
+	p.scroll.environment, p.scroll.rowIdentity = environment, environment.GetComparableIdentity()
 	p.scroll.account, p.scroll.source = account, &Execution{Cursor: p.Cursor}
 	p.scroll.getEffectCount, p.scroll.startEffectCount = getEffectCount, getEffectCount()
 	p.Cursor, p.ProduceRow = nil, p.seekNextRow
@@ -203,9 +216,14 @@ func (p *Portal) Persist() (err error) {
 		scroll.release()
 	case scroll.hasEffects && !p.IsNoScroll:
 		return errRewindAtCommit
+	case p.IsHoldable && (!p.IsNoScroll || scroll.position == 0) && scroll.canRestart():
+		err = p.recomputeAtCommit()
 	default:
 		if err = p.checkRewind(); err == nil {
 			err = p.prepareMove(0)
+		}
+		if err == nil {
+			err = p.continueUnderNewIdentity(math.MaxInt64)
 		}
 		isRewindOutdated := p.isRewindOutdated()
 		if err == nil && (scroll.isSessionOutdated(math.MaxInt64) || isRewindOutdated && p.Compiled.CanWrite) {
@@ -218,7 +236,7 @@ func (p *Portal) Persist() (err error) {
 			err = p.computeRows(math.MaxInt64)
 		}
 	}
-	scroll.getEffectCount, scroll.getIdentity = nil, nil
+	scroll.getEffectCount, scroll.environment = nil, nil
 	scroll.discardSpareSource()
 	return err
 }

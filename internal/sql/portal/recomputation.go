@@ -47,35 +47,6 @@ func (c *scrollState) discardRecomputation() {
 	}
 }
 
-// KeepSpareSource follows MaterializeLazily, and takes over second, a new execution of p's query, which has no side effect.
-func (p *Portal) KeepSpareSource(second *exec.Cursor) {
-	p.scroll.spareSource = &Execution{Cursor: second}
-}
-
-func (c *scrollState) discardSpareSource() {
-	if c.spareSource != nil {
-		c.spareSource.CloseCursor()
-		c.spareSource = nil
-	}
-}
-
-// restartUnderNewIdentity replaces the rows of another role or search_path by those of spareSource. It precedes a move that
-// counts from the first row, because the number of rows can differ.
-func (c *scrollState) restartUnderNewIdentity() {
-	if c.spareSource == nil {
-		return
-	}
-	c.markRowsOfOtherIdentity()
-	if c.outdatedRowCount == 0 {
-		return
-	}
-	if c.source != nil {
-		c.source.CloseCursor()
-	}
-	c.truncateRows(0)
-	c.source, c.spareSource, c.position, c.reachedRowCount, c.outdatedRowCount = c.spareSource, nil, 0, 0, 0
-}
-
 // stopWatchingInputs ends KeepRecomputation, KeepRewindCheck, KeepSpareSource and WatchSession.
 func (c *scrollState) stopWatchingInputs() {
 	c.discardSpareSource()

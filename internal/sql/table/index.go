@@ -28,7 +28,9 @@ type IndexEncoder struct {
 	rowKeyOffset int
 	// inputPositions are the columns that the entries depend on.
 	inputPositions []int
-	values         []types.Datum // The key values of the last row passed to GetKeyValues.
+	// finder is nil unless the keys of old rows are unreliable.
+	finder *entryFinder
+	values []types.Datum // The key values of the last row passed to GetKeyValues.
 }
 
 // keySource is a key column's expression or, if that is nil, its position in the row.
@@ -62,20 +64,13 @@ func NewIndexEncoder(definition *catalog.Table, index *catalog.Index, compile Co
 	return encoder, err
 }
 
-// IsIndexed returns false if a partial index omits row, and with an error.
-func (e *IndexEncoder) IsIndexed(row []types.Datum) (bool, error) {
-	if e.predicate == nil {
-		return true, nil
-	}
-	result, err := e.predicate(row)
-	return err == nil && result.GetBool(), err
-}
-
 // GetKeyValues returns the key values of row, which are valid until the encoder's next use, or false if a partial
 // index omits the row.
 func (e *IndexEncoder) GetKeyValues(row []types.Datum) (values []types.Datum, isIndexed bool, err error) {
-	if isIndexed, err := e.IsIndexed(row); !isIndexed {
-		return nil, false, err
+	if e.predicate != nil {
+		if result, err := e.predicate(row); err != nil || !result.GetBool() {
+			return nil, false, err
+		}
 	}
 	for i, source := range e.sources {
 		if source.expression == nil {

@@ -32,21 +32,23 @@ func (s *termSet) release(meter *admission.Meter) {
 	s.prefixes, s.chargedSize = s.prefixes[:0], 0
 }
 
-// collect adds the terms of values, which has one element for each key column of e or none.
-func (s *termSet) collect(meter *admission.Meter, e *IndexEncoder, values []types.Datum) error {
+func (s *termSet) addPrefix(meter *admission.Meter, prefix []byte) error {
 	if s.isPresent == nil {
 		s.isPresent = map[string]bool{}
 	}
-	add := func(prefix []byte) error {
-		if !s.isPresent[string(prefix)] {
-			if err := meter.Grow(termOverhead + len(prefix)); err != nil {
-				return err
-			}
-			added := string(prefix)
-			s.prefixes, s.isPresent[added], s.chargedSize = append(s.prefixes, added), true, s.chargedSize+termOverhead+len(prefix)
+	if !s.isPresent[string(prefix)] {
+		if err := meter.Grow(termOverhead + len(prefix)); err != nil {
+			return err
 		}
-		return meter.Step(1)
+		added := string(prefix)
+		s.prefixes, s.isPresent[added], s.chargedSize = append(s.prefixes, added), true, s.chargedSize+termOverhead+len(prefix)
 	}
+	return meter.Step(1)
+}
+
+// collect adds the terms of values, which has one element for each key column of e or none.
+func (s *termSet) collect(meter *admission.Meter, e *IndexEncoder, values []types.Datum) error {
+	add := func(prefix []byte) error { return s.addPrefix(meter, prefix) }
 	for i, value := range values {
 		if err := e.invertedColumns[i].VisitTerms(value, add); err != nil {
 			return err
@@ -71,15 +73,20 @@ func (w *Writer) replacePostings(txn kv.Writer, e *IndexEncoder, oldRowKey, newR
 		return err
 	}
 	newValues, err := e.getIndexedValues(newRow)
-	isSameKey := slices.Equal(oldRowKey, newRowKey)
-	if err != nil || isSameKey && slices.EqualFunc(oldValues, newValues, types.AreIdentical) {
+	if err != nil || slices.Equal(oldRowKey, newRowKey) && slices.EqualFunc(oldValues, newValues, types.AreIdentical) {
 		return err
 	}
 	defer w.oldTerms.release(w.meter)
-	defer w.newTerms.release(w.meter)
 	if err := w.oldTerms.collect(w.meter, e, oldValues); err != nil {
 		return err
 	}
+	return w.replaceTerms(txn, e, oldRowKey, newRowKey, newValues)
+}
+
+// replaceTerms changes the entries of an inverted index from those of w.oldTerms to those of newValues.
+func (w *Writer) replaceTerms(txn kv.Writer, e *IndexEncoder, oldRowKey, newRowKey []byte, newValues []types.Datum) error {
+	isSameKey := slices.Equal(oldRowKey, newRowKey)
+	defer w.newTerms.release(w.meter)
 	if err := w.newTerms.collect(w.meter, e, newValues); err != nil {
 		return err
 	}

@@ -17,6 +17,8 @@ type WriterOptions struct {
 	Reporter
 	// Compile is required if an index has an expression or a predicate.
 	Compile Compiler
+	// CompileHint is required to update or delete the rows of such an index.
+	CompileHint HintCompiler
 	// ListInputPositions, if set, returns the columns that such an expression reads. Otherwise it may read all.
 	ListInputPositions func(text string) []int
 	// IsBuildingIndexes reports a duplicate key as CREATE INDEX does, rather than as INSERT does.
@@ -66,6 +68,9 @@ func NewWriter(options WriterOptions) (*Writer, error) {
 		}
 		encoder.setInputPositions(options.ListInputPositions)
 		if index.IsStored() {
+			if encoder.finder, err = newEntryFinder(definition, index, options.CompileHint); err != nil {
+				return nil, err
+			}
 			writer.indexes = append(writer.indexes, encoder)
 		} else {
 			writer.evaluatedIndexes = append(writer.evaluatedIndexes, encoder)
@@ -76,6 +81,12 @@ func NewWriter(options WriterOptions) (*Writer, error) {
 
 // SetSession replaces the recipient of the errors of later writes, and the meter, which inverted indexes require.
 func (w *Writer) SetSession(viewer Viewer, meter *admission.Meter) {
+	for _, encoder := range w.indexes {
+		if finder := encoder.finder; finder != nil {
+			finder.discardScan(w.meter)
+			finder.hasScanned, finder.foundKeys = false, nil
+		}
+	}
 	w.viewer, w.meter = viewer, meter
 }
 
@@ -87,11 +98,6 @@ func (w *Writer) GetEncoder(index *catalog.Index) *IndexEncoder {
 		}
 	}
 	return w.primary
-}
-
-// ListEncoders returns the encoders of the secondary indexes that have entries or expressions.
-func (w *Writer) ListEncoders() []*IndexEncoder {
-	return slices.Concat(w.indexes, w.evaluatedIndexes)
 }
 
 // InsertRow writes a new row and returns its key, which is valid until the writer's next use. The transaction must
@@ -167,7 +173,7 @@ func (w *Writer) newDuplicateError(viewer Viewer, index *catalog.Index, values .
 
 // UpdateRow replaces oldRow, which the transaction has read at rowKey, and rewrites only the index entries that
 // change. It returns the row's new key, which is valid until the writer's next use.
-func (w *Writer) UpdateRow(ctx context.Context, txn kv.Writer, rowKey []byte, oldRow, newRow []types.Datum) (newRowKey []byte, err error) {
+func (w *Writer) UpdateRow(ctx context.Context, txn kv.Rows, rowKey []byte, oldRow, newRow []types.Datum) (newRowKey []byte, err error) {
 	for _, encoder := range w.evaluatedIndexes {
 		if encoder.IsUnaffected(oldRow, newRow) {
 			continue
@@ -185,6 +191,13 @@ func (w *Writer) UpdateRow(ctx context.Context, txn kv.Writer, rowKey []byte, ol
 	}
 	w.rowValue = AppendRow(w.rowValue[:0], w.options.Table, newRow)
 	isMoved := !bytes.Equal(rowKey, newRowKey)
+	for _, encoder := range w.indexes {
+		if encoder.finder != nil && (isMoved || !encoder.IsUnaffected(oldRow, newRow)) {
+			if err := w.findStoredEntries(ctx, txn, encoder, rowKey, oldRow); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if !isMoved {
 		err = txn.Put(rowKey, w.rowValue)
 	} else if err = txn.Delete(rowKey); err == nil {
@@ -199,12 +212,19 @@ func (w *Writer) UpdateRow(ctx context.Context, txn kv.Writer, rowKey []byte, ol
 }
 
 func (w *Writer) updateIndexEntry(ctx context.Context, txn kv.Writer, encoder *IndexEncoder, oldRowKey, newRowKey []byte, oldRow, newRow []types.Datum) (err error) {
-	if encoder.invertedColumns != nil {
+	if encoder.finder != nil {
+		return w.replaceStoredEntries(ctx, txn, encoder, oldRowKey, newRowKey, newRow)
+	} else if encoder.invertedColumns != nil {
 		return w.replacePostings(txn, encoder, oldRowKey, newRowKey, oldRow, newRow)
 	}
 	if w.oldEntryKey, err = encoder.encodeEntryKey(w.oldEntryKey, oldRowKey, oldRow); err != nil {
 		return err
 	}
+	return w.replaceEntry(ctx, txn, encoder, oldRowKey, newRowKey, newRow)
+}
+
+// replaceEntry changes the entry at w.oldEntryKey, which is empty if there is none, to that of newRow.
+func (w *Writer) replaceEntry(ctx context.Context, txn kv.Writer, encoder *IndexEncoder, oldRowKey, newRowKey []byte, newRow []types.Datum) (err error) {
 	if w.newEntryKey, err = encoder.encodeEntryKey(w.newEntryKey, newRowKey, newRow); err != nil {
 		return err
 	}
@@ -224,9 +244,13 @@ func (w *Writer) updateIndexEntry(ctx context.Context, txn kv.Writer, encoder *I
 }
 
 // DeleteRow deletes row, which the transaction has read at rowKey.
-func (w *Writer) DeleteRow(txn kv.Writer, rowKey []byte, row []types.Datum) (err error) {
+func (w *Writer) DeleteRow(ctx context.Context, txn kv.Rows, rowKey []byte, row []types.Datum) (err error) {
 	for _, encoder := range w.indexes {
-		if encoder.invertedColumns != nil {
+		if encoder.finder != nil {
+			if err = w.findStoredEntries(ctx, txn, encoder, rowKey, row); err == nil {
+				err = w.replaceStoredEntries(ctx, txn, encoder, rowKey, nil, nil)
+			}
+		} else if encoder.invertedColumns != nil {
 			err = w.replacePostings(txn, encoder, rowKey, nil, row, nil)
 		} else if w.oldEntryKey, err = encoder.encodeEntryKey(w.oldEntryKey, rowKey, row); len(w.oldEntryKey) > 0 {
 			err = txn.Delete(w.oldEntryKey)

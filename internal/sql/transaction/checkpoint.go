@@ -26,6 +26,7 @@ type Checkpoint struct {
 	sequences        *exec.SequenceState
 	catalogReadCount int
 	hasQueried       bool
+	hasTakenSnapshot bool
 	abortedOIDFloor  catalog.OIDFloor
 }
 
@@ -35,7 +36,8 @@ func (r *Runner) MakeCheckpoint() Checkpoint {
 	created := Checkpoint{
 		state: r.Session.current, isBlock: t.state.isInBlock(), isReadOnly: t.isReadOnly, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
 		savepoints: t.savepoints, sequences: r.sequences.getSnapshot(), catalogReadCount: len(r.catalogReads.oids), abortedOIDFloor: t.abortedOIDFloor,
-		hasQueried: t.hasQueried, createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.AdvisoryLocks.getCounts(),
+		hasQueried: t.hasQueried, hasTakenSnapshot: t.hasTakenSnapshot,
+		createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.AdvisoryLocks.getCounts(),
 	}
 	if r.storage.Txn != nil {
 		created.storage = r.storage.Savepoint()
@@ -91,6 +93,7 @@ func (r *Runner) rewindTo(target *Checkpoint) {
 	t := &r.transaction
 	r.setSavepoints(target.savepoints)
 	t.hasQueried, t.isCommitting, t.abortedOIDFloor = target.hasQueried, false, target.abortedOIDFloor
+	t.hasTakenSnapshot = target.hasTakenSnapshot
 	r.catalogReads.truncate(target.catalogReadCount)
 	r.sequences.restore(target.sequences)
 	r.portals.DiscardRoutineCursors(target.portalSerial)

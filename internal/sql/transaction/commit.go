@@ -143,6 +143,7 @@ func (r *Runner) RecordPortalStart(source *compiler.Statement) {
 	if source.Command != "CALL" && source.Node.GetDoStmt() == nil {
 		r.transaction.continuesRoutine = false
 	}
+	r.transaction.hasTakenSnapshot = r.transaction.hasTakenSnapshot || needsSnapshot(source.Node)
 }
 
 // EndRoutineTransaction executes COMMIT or ROLLBACK in a procedure or a DO block, and starts the next transaction. The
@@ -170,7 +171,7 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 		r.transaction.isReadOnly = r.isReadOnlyByDefault()
 	}
 	r.retryScope.state.apply(eventForbidRetry)
-	r.transaction.isCommitting, r.transaction.continuesRoutine = false, true
+	r.transaction.isCommitting, r.transaction.continuesRoutine, r.transaction.hasTakenSnapshot = false, true, false
 	r.environment.TransactionTime = types.TimestampFromTime(time.Now())
 	r.environment.TransactionID = 0
 	// Nothing can be executed again, so the routine's reads must keep their locks until it writes.

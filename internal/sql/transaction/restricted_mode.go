@@ -1,9 +1,6 @@
 package transaction
 
-import (
-	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/exec"
-)
+import "github.com/baltra/baltradb/internal/sql/exec"
 
 // EnterRestrictedMode implements exec.Identity.
 func (s *SessionState) EnterRestrictedMode(mode *exec.RestrictedMode) (restore func()) {
@@ -28,12 +25,4 @@ func (s *SessionState) applyIdentity(source stateVersion) {
 	s.applySettings()
 	s.applyAccess()
 	s.applySearchPath()
-}
-
-// getTrustedOwnerOIDs returns those of the restricted mode, unless a function has replaced its search_path.
-func (s *SessionState) getTrustedOwnerOIDs() []catalog.OID {
-	if mode := s.current.restrictedMode; mode != nil && mode.Settings.SearchPathText == s.current.settings.SearchPathText {
-		return mode.TrustedOwnerOIDs
-	}
-	return nil
 }

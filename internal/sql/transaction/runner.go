@@ -168,6 +168,8 @@ type transaction struct {
 	commitError error
 	// hasQueried is set once a statement that can use the database has run.
 	hasQueried bool
+	// hasTakenSnapshot is set from a client's statement for which PostgreSQL takes a snapshot until a routine's COMMIT or ROLLBACK.
+	hasTakenSnapshot bool
 	// statementCount counts the client's Execute messages and simple statements, other than empty ones.
 	statementCount int
 	// continuesRoutine is set from a routine's COMMIT or ROLLBACK until a statement other than CALL or DO starts.
@@ -292,7 +294,7 @@ func (r *Runner) CheckNotFailed() error {
 
 // CheckWritable rejects the named command in a read-only transaction.
 func (r *Runner) CheckWritable(command string) error {
-	if r.transaction.isReadOnly {
+	if r.IsReadOnly() {
 		return sqlstate.Errorf(sqlstate.ReadOnlySQLTransaction, "cannot execute %s in a read-only transaction", command)
 	}
 	return nil

@@ -73,7 +73,10 @@ func (r *Runner) SetSettings(current, session *settings.Values) error {
 }
 
 // IsReadOnly returns the parameter transaction_read_only.
-func (r *Runner) IsReadOnly() bool { return r.transaction.isReadOnly }
+func (r *Runner) IsReadOnly() bool {
+	mode := r.Session.current.restrictedMode
+	return r.transaction.isReadOnly || mode != nil && mode.IsHint
+}
 
 // SetReadOnly sets the parameter transaction_read_only.
 func (r *Runner) SetReadOnly(isReadOnly bool) error {
@@ -139,7 +142,11 @@ func (s *SessionState) applySearchPath() {
 	} else if index >= 0 {
 		path = slices.Concat(path[:index], path[index+1:])
 	}
-	s.environment.SearchPath = catalog.SearchPath{Schemas: path, RoleOID: access.RoleOID, TrustedOwnerOIDs: s.getTrustedOwnerOIDs()}
+	s.environment.SearchPath = catalog.SearchPath{Schemas: path, RoleOID: access.RoleOID}
+	if mode := s.current.restrictedMode; mode != nil {
+		s.environment.SearchPath.TrustedOwnerOIDs = mode.TrustedOwnerOIDs
+		s.environment.SearchPath.HidesOnlyTemporary = !mode.IsHint && mode.Settings.SearchPathText != s.current.settings.SearchPathText
+	}
 	if access.RoleOID == catalog.RevokedRoleOID {
 		s.environment.SearchPath.RoleOID = 0 // So that its statements fail for lack of a privilege, and not of a name.
 	}

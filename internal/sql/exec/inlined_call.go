@@ -1,0 +1,90 @@
+package exec
+
+import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// PostgreSQL inlines simple SQL functions when it plans a query. Their bodies then have the names, privileges and policies of the role
+// and the search_path with which the query has started, although their own calls run as the role that fetches.
+
+// needsStartIdentity reports whether PostgreSQL would have inlined call under another role or search_path than the current ones.
+func (e *execution) needsStartIdentity(call *builtins.Call) bool {
+	environment := e.environment
+	if e.statement == nil || e.startRoleOID == environment.Access.RoleOID && e.startPath.Equal(environment.SearchPath) {
+		return false
+	}
+	function := environment.Catalog.GetFunction(call.Function.OID)
+	if function == nil {
+		return false
+	}
+	if _, isKnown := e.inlinableFunctions[function]; !isKnown {
+		if e.inlinableFunctions == nil {
+			e.inlinableFunctions = map[*catalog.Function]bool{}
+		}
+		e.inlinableFunctions[function] = isInlinable(function)
+	}
+	return e.inlinableFunctions[function]
+}
+
+// isInlinable reports whether function is one query that only reads, or, unless it returns a set, one expression without a subquery.
+func isInlinable(function *catalog.Function) bool {
+	if function.Language != catalog.LanguageSQL || function.SecurityDefiner || len(function.Settings) > 0 || function.ReturnType.Is(types.Void) ||
+		function.ReturnsSet && (function.Strict || function.Volatility == catalog.Volatile) {
+		return false
+	}
+	body := function.Body
+	if function.HasStandardBody {
+		body, _ = catalog.ConvertReturnBody(body)
+	}
+	statements, err := parser.Parse(body)
+	if err != nil || len(statements) != 1 || statements[0].AST.GetSelectStmt() == nil {
+		return false
+	}
+	isAllowed := true
+	err = protorange.Range(statements[0].AST.ProtoReflect(), func(path protopath.Values) error {
+		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
+			switch node := message.Interface().(type) {
+			case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.IntoClause:
+				isAllowed = false
+			case *pg.SelectStmt:
+				isAllowed = isAllowed && (function.ReturnsSet || node == statements[0].AST.GetSelectStmt() && len(node.FromClause) == 0)
+			}
+		}
+		return nil
+	})
+	return isAllowed && err == nil
+}
+
+// startInlinedCall starts the query of a call for which needsStartIdentity holds, and computes no row.
+func (e *execution) startInlinedCall(call *builtins.Call, args []types.Datum) (SuspendedCall, error) {
+	environment := e.environment
+	path := environment.SearchPath
+	definerOID := environment.Identity.SwapDefiner(e.startRoleOID)
+	environment.SearchPath = e.startPath
+	defer func() {
+		environment.Identity.SwapDefiner(definerOID)
+		environment.SearchPath = path
+	}()
+	_, suspended, err := environment.Routines.CallSetFunction(environment, call, args, true)
+	return suspended, err
+}
+
+// callInlinedFunction returns the value of a call for which needsStartIdentity holds, and which returns no set.
+func (e *execution) callInlinedFunction(call *builtins.Call, args []types.Datum) (types.Datum, error) {
+	suspended, err := e.startInlinedCall(call, args)
+	if err != nil {
+		return types.Null, err
+	}
+	defer suspended.Close()
+	row := []types.Datum{types.Null}
+	_, err = suspended.ReadRow(row)
+	return row[0], err
+}

@@ -1,0 +1,91 @@
+package portal
+
+import (
+	"math"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
+
+// spareSource is a second execution of a query without side effects. It computes the rows of a cursor again, as PostgreSQL does,
+// once the stored ones belong to another role or search_path.
+type spareSource struct {
+	Execution
+	environment *exec.Environment
+	// requiredHash is set if the query reads system relations, which must not show later schema changes.
+	requiredHash *catalog.Hash
+}
+
+// KeepSpareSource follows Materialize or MaterializeLazily, and takes over second, a new execution of p.Compiled.
+func (p *Portal) KeepSpareSource(second *exec.Cursor, environment *exec.Environment) {
+	p.scroll.spareSource = &spareSource{Execution: Execution{Cursor: second}, environment: environment}
+	if p.Compiled.ReadsSystemRelation() {
+		p.scroll.spareSource.requiredHash = new(environment.Catalog.GetHash())
+	}
+}
+
+func (c *scrollState) discardSpareSource() {
+	if c.spareSource != nil {
+		c.spareSource.CloseCursor()
+		c.spareSource = nil
+	}
+}
+
+// canRestart reports whether the stored rows are outdated, and spareSource can replace them.
+func (c *scrollState) canRestart() bool {
+	spare := c.spareSource
+	if spare == nil || spare.requiredHash != nil && *spare.requiredHash != spare.environment.Catalog.GetHash() {
+		return false
+	}
+	c.markRowsOfOtherIdentity()
+	return c.outdatedRowCount > 0 || c.hasSessionChanged != nil && c.hasSessionChanged()
+}
+
+// restartUnderNewIdentity replaces outdated rows by those of spareSource. It precedes a move that counts from the first row, because
+// the number of rows can differ.
+func (c *scrollState) restartUnderNewIdentity() {
+	if !c.canRestart() {
+		return
+	}
+	if c.source != nil {
+		c.source.CloseCursor()
+	}
+	c.truncateRows(0)
+	c.environment, c.hasSessionChanged = c.spareSource.environment, nil
+	c.getEffectCount, c.startEffectCount = func() int { return 0 }, 0
+	c.source, c.spareSource, c.position, c.reachedRowCount, c.outdatedRowCount = &c.spareSource.Execution, nil, 0, 0, 0
+}
+
+// continueUnderNewIdentity precedes any other move to position. The cursor keeps its position if spareSource repeats the rows that
+// it has reached. An error leaves the portal failed.
+func (p *Portal) continueUnderNewIdentity(position int64) error {
+	scroll := &p.scroll
+	if !scroll.canRestart() || !scroll.isSessionOutdated(position) && (position <= 0 || position > scroll.outdatedRowCount) {
+		return nil
+	}
+	reachedRows, previousPosition := scroll.rows[:scroll.reachedRowCount], scroll.position
+	scroll.restartUnderNewIdentity()
+	if err := p.computeRows(max(int64(len(reachedRows)), previousPosition)); err != nil {
+		return err
+	}
+	if !slices.EqualFunc(reachedRows, scroll.rows, func(a, b []types.Datum) bool { return slices.EqualFunc(a, b, types.AreIdentical) }) {
+		p.HasFailed = true
+		return errRepeatedFetch
+	}
+	scroll.position, scroll.reachedRowCount = previousPosition, int64(len(reachedRows))
+	return nil
+}
+
+// recomputeAtCommit replaces all rows of a held cursor for which canRestart holds, and keeps its position, as PostgreSQL's COMMIT does.
+func (p *Portal) recomputeAtCommit() error {
+	position := p.scroll.position
+	if position > int64(len(p.scroll.rows)) {
+		position = math.MaxInt64
+	}
+	p.scroll.restartUnderNewIdentity()
+	err := p.computeRows(math.MaxInt64)
+	p.scroll.seek(position)
+	return err
+}
