@@ -19,8 +19,12 @@ of every majority, and obeys their log reports even if they fail again. It saves
 - Always waiting. A crash or an upgrade of one process beside a failed machine would need an operator.
 
 **Cost.** After a reboot or a remount, a node with a silent peer serves no range until that peer returns, or until a start with `--accept-old-disk`. The ranges that the two share
-are unavailable meanwhile. That includes a power failure from which one machine does not return, with or without a store. The same holds for the first start after the upgrade,
-and for every start on ZFS, NFS, FUSE or another system than Linux. A resumed virtual machine keeps its mounts, and stays undetected until a witness answers.
+are unavailable meanwhile. That includes a power failure from which one machine does not return, with or without a store. The same holds
+for every start on ZFS, NFS, FUSE or another system than Linux.
 
-**Tests.** `TestOutdatedVersionConfirmsNoRemountedVolume`, `TestRemountedVolumeObeysAPeerThatFailsAgain`, `TestOnlyTheLastMountIDIsSaved`, and
+**What remains.** A resumed virtual machine keeps its mounts, and stays undetected until a witness answers. A directory that only earlier releases have written has no mount ID, and
+a confirmation suffices for it, as it did there. The first version of the fix made it wait, which left a cluster that was upgraded beside a failed node without a majority
+(test/bugs/backup/recover_from_unupgraded_survivor_uses_sealed_store).
+
+**Tests.** `TestOutdatedVersionConfirmsNoRemountedVolume`, `TestRemountedVolumeObeysAPeerThatFailsAgain`, `TestConfirmedDiskOfAnEarlierReleaseServesBesideASilentPeer`, `TestOnlyTheLastMountIDIsSaved`, and
 test/bugs/replication/outdated_store_confirms_old_volume, which remounts ext4 on a loop device. XFS, Btrfs and overlays were not tried.

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"crypto/sha256"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -20,18 +21,18 @@ func (l *Log) ReadMountID() (string, error) {
 	})
 }
 
-// IsSavedMountID reports whether mountID is not empty, and was the last argument of SaveMountID.
-func (l *Log) IsSavedMountID(mountID string) bool {
+// CompareMountID reports whether mountID is not empty, and was the last argument of SaveMountID. It returns fs.ErrNotExist if there was none.
+func (l *Log) CompareMountID(mountID string) (isEqual bool, _ error) {
 	saved, err := readFile(l.fs, l.fs.PathJoin(l.directory, mountFileName))
 	hash := sha256.Sum256([]byte(mountID))
-	return err == nil && string(saved) == string(hash[:])
+	return mountID != "" && bytes.Equal(saved, hash[:]), err
 }
 
-// SaveMountID does nothing for an empty mountID. Any goroutine may call it.
+// SaveMountID returns once mountID is durable. Any goroutine may call it.
 func (l *Log) SaveMountID(mountID string) error {
-	if mountID == "" {
-		return nil
-	}
 	hash := sha256.Sum256([]byte(mountID))
-	return writeDurably(l.fs, l.fs.PathJoin(l.directory, mountFileName), hash[:], 0)
+	if err := writeDurably(l.fs, l.fs.PathJoin(l.directory, mountFileName), hash[:], 0); err != nil {
+		return err
+	}
+	return syncDirectory(l.fs, l.directory)
 }

@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"io/fs"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -12,12 +13,16 @@ func TestOnlyTheLastMountIDIsSaved(t *testing.T) {
 	require.NoError(t, err)
 	unknownID, err := log.ReadMountID()
 	require.NoError(t, err)
-	require.NoError(t, log.SaveMountID(unknownID))
-	require.False(t, log.IsSavedMountID(unknownID), "a filesystem in memory has no mount ID")
-
-	require.NoError(t, log.SaveMountID("the first mount"))
-	require.NoError(t, log.SaveMountID("another"))
-	require.False(t, log.IsSavedMountID("the first mount"))
-	require.True(t, log.IsSavedMountID("another"))
+	_, err = log.CompareMountID(unknownID)
+	require.ErrorIs(t, err, fs.ErrNotExist)
+	for _, step := range []struct {
+		savedID, comparedID string
+		isEqual             bool
+	}{{unknownID, unknownID, false}, {"first", "first", true}, {"second", "first", false}, {"second", unknownID, false}} {
+		require.NoError(t, log.SaveMountID(step.savedID))
+		isEqual, err := log.CompareMountID(step.comparedID)
+		require.NoError(t, err)
+		require.Equal(t, step.isEqual, isEqual, "%+v", step)
+	}
 	require.NoError(t, log.Close())
 }

@@ -2,7 +2,9 @@ package replica
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync/atomic"
 
@@ -172,11 +174,13 @@ func (s *Store) recoverMountID() error {
 		return err
 	}
 	records.mountID = cmp.Or(s.config.MountID, mountID)
-	if s.getDiskVersion().bootCount == 1 || s.config.AcceptsOldDisk {
+	isSameMount, err := s.log.CompareMountID(records.mountID)
+	// A log without an ID is new, or comes from a release up to 063643c6, whose upgrade must be possible beside a failed node.
+	if errors.Is(err, fs.ErrNotExist) || s.config.AcceptsOldDisk {
 		return s.log.SaveMountID(records.mountID)
 	}
-	records.isRemounted = s.config.AwaitsWitnesses && !s.log.IsSavedMountID(records.mountID)
-	return nil
+	records.isRemounted = s.config.AwaitsWitnesses && !isSameMount
+	return err
 }
 
 func (s *Store) saveDiskVersions() {

@@ -244,6 +244,16 @@ func TestOutdatedVersionConfirmsNoRemountedVolume(t *testing.T) {
 	}
 }
 
+func TestConfirmedDiskOfAnEarlierReleaseServesBesideASilentPeer(t *testing.T) {
+	quiescent := newQuiescentCluster(t, 3, 1)
+	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0]}
+	quiescent.nodes[2].crash()
+	c.restored.crash()
+	require.NoError(t, c.restored.memory.Remove("/raftlog/mount"))
+	c.startWithWitness(nil, false)
+	c.completeIncrement(0)
+}
+
 func TestRemountedVolumeObeysAPeerThatFailsAgain(t *testing.T) {
 	c := newOldDiskCluster(t, 0)
 	c.intact.crash()
