@@ -283,6 +283,32 @@ func TestDeletionIsAcknowledgedOnlyWithItsTombstone(t *testing.T) {
 	require.Zero(t, report.RestoredCount)
 }
 
+func TestDeletionIsAcknowledgedOnlyWithSavedDiskVersions(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	var canSave atomic.Bool
+	f.config.SaveReplicaVersions = func(context.Context, string) error {
+		if !canSave.Load() {
+			return context.DeadlineExceeded
+		}
+		return nil
+	}
+	f.reader = NewReader(f.config)
+	f.restartNode()
+	database, service := f.createDatabase("app"), f.newService()
+	f.waitUntilUploaded()
+	f.stopUploader()
+	require.ErrorIs(t, service.DeleteDatabase(ctx, "app"), kv.ErrHistoryUnavailable)
+
+	// The uploader must not end the deletion either, or a repeated request would confirm it.
+	uploader := f.uploader.Load()
+	require.ErrorIs(t, uploader.config.finishDeletion(ctx, databaseKey{name: "app", id: database.id}, (*uploader.storeIDs.Load())[0]), kv.ErrHistoryUnavailable)
+	require.ErrorIs(t, service.DeleteDatabase(ctx, "app"), kv.ErrHistoryUnavailable)
+
+	canSave.Store(true)
+	require.ErrorIs(t, service.DeleteDatabase(ctx, "app"), kv.ErrDatabaseNotFound)
+}
+
 func TestChangesOfAccessAreAcknowledgedAfterTheirUpload(t *testing.T) {
 	t.Parallel()
 	ctx, f := t.Context(), newFixture(t, idleInterval)

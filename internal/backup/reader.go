@@ -148,12 +148,19 @@ func (s *Store) findMissingExtents(ctx context.Context, extents []message.Extent
 	return missing, nil
 }
 
-// FlushDeletions returns once the store has the tombstone of every deleted database of a name.
+// FlushDeletions returns once the store has the tombstone of every deleted database of a name, and disk versions that contain the deletion.
 func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	deletionTimes, err := r.config.Client.OpenChangeLog(name).ListDeletions(ctx)
 	if err != nil || len(deletionTimes) == 0 {
 		return err
 	}
+	if err := r.writeTombstones(ctx, name, deletionTimes); err != nil {
+		return err
+	}
+	return r.config.saveReplicaVersions(ctx, name)
+}
+
+func (r *Reader) writeTombstones(ctx context.Context, name string, deletionTimes map[kv.Version]int64) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	// A written tombstone is an answer of the store, and restarts the timeout.
@@ -176,11 +183,15 @@ func (r *Reader) FlushDeletions(ctx context.Context, name string) error {
 	if err := r.config.getManifestWriter().MergeSegments(ctx); err != nil {
 		r.config.Logger.Debug("cannot merge the manifest segments of deletions; the next deletion retries", "error", err)
 	}
-	// Old copies of the disks would serve the database, unless the store contradicts them. A node that fails here saves later.
-	if save := r.config.SaveReplicaVersions; save != nil {
-		if err := save(ctx, name); err != nil {
-			r.config.Logger.Debug("not every replica has saved its disk version after a deletion", "database", name, "error", err)
-		}
+	return nil
+}
+
+// saveReplicaVersions is part of each deletion. Old copies of the disks would serve the database, unless the store contradicts them.
+func (c *Config) saveReplicaVersions(ctx context.Context, name string) error {
+	if c.SaveReplicaVersions == nil {
+		return nil
+	} else if err := c.SaveReplicaVersions(ctx, name); err != nil {
+		return fmt.Errorf("%w: it lacks the disk versions of the replicas, so old disks would undo the deletion of %q: %w", kv.ErrHistoryUnavailable, name, err)
 	}
 	return nil
 }

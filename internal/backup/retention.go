@@ -53,12 +53,15 @@ func (c *Config) removeExtents(ctx context.Context, database databaseKey, extent
 	return nil
 }
 
-// finishDeletion uploads the tombstone of a deleted database, and then makes its extents garbage.
+// finishDeletion uploads the tombstone of a deleted database, and then makes its extents garbage. Reader.FlushDeletions waits for
+// nothing afterwards.
 func (c *Config) finishDeletion(ctx context.Context, database databaseKey, storeID uint64) error {
 	deletionTime, err := c.uploadTombstone(ctx, database)
 	if err != nil {
 		return err
 	} else if err := c.recordDeletion(ctx, storeID, database, deletionTime); err != nil {
+		return err
+	} else if err := c.saveReplicaVersions(ctx, database.name); err != nil {
 		return err
 	} else if err := c.Store.checkIdentity(ctx, storeID); err != nil {
 		return err

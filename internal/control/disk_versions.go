@@ -1,18 +1,14 @@
 package control
 
-import (
-	"context"
-	"time"
-)
+import "context"
 
-// WitnessSaveTimeout bounds the wait for a storage node that hangs, or that cannot use the backup store.
-const WitnessSaveTimeout = time.Second
+// WitnessSaveTimeout bounds the wait for storage nodes that hang, or that cannot use the backup store.
+const WitnessSaveTimeout = CallTimeout
 
-// SaveReplicaVersionsProcedure makes the live nodes of a range save their current disk versions in the backup store.
+// SaveReplicaVersionsProcedure makes a majority of a range save disk versions that contain its commits in the backup store.
 var SaveReplicaVersionsProcedure = Procedure[None, None]("SaveReplicaVersions")
 
-// SaveReplicaVersions lets the backup store expose each disk that loses the latest commits of a database's home range, as far as
-// those nodes answer within WitnessSaveTimeout.
+// SaveReplicaVersions lets the backup store expose every majority of disks that loses the latest commits of a database's home range.
 func (c *Client) SaveReplicaVersions(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, WitnessSaveTimeout)
 	defer cancel()

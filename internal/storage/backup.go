@@ -39,6 +39,10 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	if n.config.hasUnstoredRollback.Swap(false) {
 		n.storeRollbackTime(time.Now())
 	}
+	config.SaveReplicaVersions = func(ctx context.Context, name string) error {
+		_, err := control.SaveReplicaVersionsProcedure.CallRange(ctx, n.router, keys.MakeDatabasePrefix(identity.HashKey, name), control.None{})
+		return err
+	}
 	config.AskWitnesses = n.askStoreWitnesses
 	config.ReportCutOff = func(isCutOff bool) { n.controller.ReportBackupCutOff(isCutOff) }
 	n.uploader, n.collector = backup.NewUploader(config, backup.DefaultInterval), backup.NewCollector(config)

@@ -11,8 +11,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/baltra/baltradb/internal/backup"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/control"
@@ -39,7 +37,6 @@ const (
 var (
 	loadDiskVersionsProcedure = control.Procedure[kv.NodeID, [][]byte]("LoadDiskVersions")
 	saveDiskVersionProcedure  = control.Procedure[control.DiskVersions, control.None]("SaveDiskVersion")
-	saveInStoreProcedure      = control.Procedure[control.None, control.None]("SaveDiskVersionInStore")
 
 	errOldDisk = errors.New("the disk is old, or the node is out of service")
 )
@@ -272,56 +269,6 @@ func (n *node) exchangeDiskVersion(ctx context.Context, asked *witness, version 
 	}
 	asked.savedVersion = version
 	return nil
-}
-
-// handleSaveReplicaVersions serves control.SaveReplicaVersionsProcedure. The nodes that have committed an entry meet every majority,
-// so once they have saved, no set of older disks can serve the range.
-func (n *node) handleSaveReplicaVersions(ctx context.Context, key []byte, _ control.None) (control.None, error) {
-	status, err := n.controller.FindLedRange(key)
-	if err != nil {
-		return control.None{}, err
-	}
-	ctx, cancel := context.WithTimeout(ctx, control.WitnessSaveTimeout)
-	defer cancel()
-	var group errgroup.Group
-	for _, voter := range status.Descriptor.Replicas {
-		isDown := slices.ContainsFunc(n.store.ListPeers(), func(peer replica.PeerStatus) bool { return peer.NodeID == voter.NodeID && !peer.IsLive })
-		if member, isKnown := n.gossip.GetView().FindMember(voter.NodeID); isKnown && !isDown && !voter.IsLearner {
-			group.Go(func() error {
-				_, err := saveInStoreProcedure.CallNode(ctx, n.endpoint, member.Address, member.NodeID, control.None{})
-				return err
-			})
-		}
-	}
-	return control.None{}, group.Wait()
-}
-
-// handleSaveInStore returns once the backup store has a disk version from after the call's arrival. Concurrent calls share one exchange.
-func (n *node) handleSaveInStore(ctx context.Context, _ control.None) (control.None, error) {
-	asked, arrivalTime := n.storeWitness, time.Now()
-	if asked == nil {
-		return control.None{}, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, control.WitnessSaveTimeout)
-	defer cancel()
-	for asked.isExchanging.Swap(true) {
-		if err := clock.SystemRuntime.Sleep(ctx, startPollInterval); err != nil {
-			return control.None{}, err
-		}
-	}
-	defer asked.isExchanging.Store(false)
-	if asked.refreshTime.After(arrivalTime) {
-		return control.None{}, nil
-	}
-	refreshTime := time.Now()
-	version, err := awaitResult(ctx, n.store.RefreshDiskVersion)
-	if err != nil || version == nil {
-		return control.None{}, err
-	}
-	if err = n.exchangeDiskVersion(ctx, asked, version); err == nil {
-		asked.refreshTime = refreshTime
-	}
-	return control.None{}, err
 }
 
 // diskVersionTable is this node's side as a witness.

@@ -36,6 +36,6 @@ set of older disks can serve that range while the store answers. Concurrent dele
 **Cost.** In three alternating runs with a directory store on a busy machine, the median `DELETE` took 12 to 18 ms in place of 6 to 8 ms, and 32 clients deleted 430 to 600 databases per second
 in place of 630 to 880. On S3 it waits for one more GET and PUT.
 
-**What remains.** The wait ends after 1 s, so that one hung node cannot block deletions. A node that has not saved by then does so with its next periodic exchange.
+The wait ended after 1 s, which was [a bug](deletion-ignores-unsaved-disk-versions.md).
 
 **Test.** test/bugs/replication/copies_of_last_second_revive_database.

@@ -1,0 +1,17 @@
+# A deletion was acknowledged without saved disk versions
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The store left the uploads of disk versions unanswered, and `DELETE` got 204. All nodes restarted on copies from before it, and served the database.
+
+**Cause.** The deletion [waited 1 s](pre-upgrade-copies-revive-database.md#copies-that-lack-only-the-last-second) for the versions, and ignored a failure. Three siblings were found by reading. The wait was skipped if the
+uploader had already finished the deletion. A leader whose followers were down saved alone. A follower that lacked the deletion, or had no verified version, counted as saved.
+
+**Fix.** A majority of the home range must save versions that contain the leader's log, within 10 s, or the request gets 503. The uploader ends a deletion only after the same step, so a repeated `DELETE` or
+a `GET` cannot confirm it earlier. The messages are unchanged. Until all nodes are upgraded, a node of 063643c6 keeps its weaker rule.
+
+**Rejected.** Waiting for all live voters. One node that is cut off from the store would block the deletions of all its ranges.
+
+**Cost.** Deletions get 503 while no majority of the range can write to the store. Each deletion in the background waits for one more GET and PUT, which concurrent ones share. That was not measured.
+
+**Tests.** `TestDeletionIsAcknowledgedOnlyWithSavedDiskVersions`, `TestRunOnMajorityCountsOnlyVotersThatSucceed`, test/bugs/replication/slow_version_upload_revives_database.
