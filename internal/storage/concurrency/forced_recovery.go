@@ -183,7 +183,11 @@ func (r *recoveryRewriter) deleteDatabase(prefix []byte, header kv.Header) {
 
 // recreateDatabase serves a message.Create with a RecoveryTime. The database continues its chain of extents with a base image.
 func (a *attempt) recreateDatabase(create *message.Create) error {
-	if err := cmp.Or(a.checkNotDeleted(create), a.checkContent(&create.Content), a.deleteAllSnapshots()); err != nil {
+	if err := cmp.Or(a.checkNotDeleted(create), a.checkContent(&create.Content)); err != nil {
+		return err
+	}
+	hasSnapshots, err := a.hasSnapshots()
+	if err != nil {
 		return err
 	}
 	// Without a header, other ranges may still hold rows of the saved incarnation.
@@ -196,6 +200,9 @@ func (a *attempt) recreateDatabase(create *message.Create) error {
 		header.FirstIncarnation, header.RecoveryVersion = cmp.Or(header.FirstIncarnation, header.Incarnation), version
 		header.Incarnation, header.SchemaVersion = a.writeContentLocked(pending, &create.Content, version), version
 		a.reclaimIncarnation(pending, replacedIncarnation, version)
+		if hasSnapshots {
+			a.deleteAllSnapshots()
+		}
 		for _, snapshot := range create.Snapshots {
 			a.writeSnapshot(pending, snapshot)
 		}

@@ -154,8 +154,12 @@ func (a *attempt) deleteDatabase(deletion *message.Delete) error {
 		return a.deleteAbsentDatabase()
 	} else if a.header.IsDeleteProtected {
 		return message.StatusDeleteProtected
-	} else if err := cmp.Or(a.findLoad(), a.deleteAllSnapshots()); err != nil {
+	} else if err := a.findLoad(); err != nil {
 		return err
+	} else if hasSnapshots, err := a.hasSnapshots(); err != nil {
+		return err
+	} else if hasSnapshots {
+		a.deleteAllSnapshots()
 	}
 	pending := &proposal{sizeDelta: -headerSize, databaseCountDelta: -1}
 	return a.proposeHeader(pending, func(version kv.Version) *kv.Header {

@@ -99,14 +99,16 @@ func (a *attempt) deleteSnapshot(deletion *message.DeleteSnapshot) error {
 	return a.proposeForOperator(&proposal{isLogged: true}, func(kv.Version) { a.writer.Set(keys.SnapshotSpace, a.tenant.prefix, suffix, nil) })
 }
 
-// deleteAllSnapshots adds a range tombstone to the command, but only if there is a snapshot, applied or proposed.
-func (a *attempt) deleteAllSnapshots() error {
+// hasSnapshots includes the proposed ones.
+func (a *attempt) hasSnapshots() (bool, error) {
 	a.tenant.mutex.Lock()
 	isAnyProposed := slices.ContainsFunc(a.view.proposals, func(other *proposal) bool { return other.writesSnapshot })
 	a.tenant.mutex.Unlock()
 	count, err := a.countSnapshots(1)
-	if isAnyProposed || count > 0 {
-		a.writer.DeleteSpaceSpan(keys.SnapshotSpace, makeHomeRecordSpan(a.tenant.prefix))
-	}
-	return err
+	return isAnyProposed || count > 0, err
+}
+
+// deleteAllSnapshots adds a range tombstone to the command. A later selectIncarnation discards it.
+func (a *attempt) deleteAllSnapshots() {
+	a.writer.DeleteSpaceSpan(keys.SnapshotSpace, makeHomeRecordSpan(a.tenant.prefix))
 }

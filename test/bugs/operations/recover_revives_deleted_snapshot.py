@@ -1,12 +1,6 @@
-"""`range recover` restores a database from the backup, and brings back a snapshot whose deletion that backup has.
+"""A database that `range recover` restores from the backup lacks the survivor's snapshot whose deletion that backup has.
 
-docs/operations.md: only commits that neither a survivor nor the backup has are lost, and a database whose backup is newer "is restored with
-its passwords, budget, snapshots and history". docs/restore.md: a snapshot lasts until it is deleted.
-
-The database has every later commit, but the deleted snapshot is listed again, and a clone of it returns the row that the app has erased.
-
-Cause: attempt.recreateDatabase in internal/storage/concurrency/forced_recovery.go calls deleteAllSnapshots before writeContentLocked, whose
-selectIncarnation resets the writer. That discards the range deletion, so the survivor's snapshots stay beside those of the backup.
+Promise (docs/operations.md): a database whose backup is newer is restored with its passwords, budget, snapshots and history.
 
 CONTROL=1 stops the survivor after the deletion of the snapshot.
 """
