@@ -11,6 +11,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -27,9 +28,11 @@ const (
 	cancellationDelay = time.Second
 	// One call reads or writes at most maxTransferSize bytes, syncs maxUnsyncedSize bytes, or lists maxListedNameCount names.
 	maxTransferSize, maxUnsyncedSize, maxListedNameCount = 1 << 20, 16 << 20, 1000
-	// temporarySuffix ends the name of a file that is being written. The name starts with that of its key, and a dot.
-	temporarySuffix = ".tmp"
+	temporarySuffix                                      = ".tmp"
 )
+
+// temporaryNamePattern matches what follows the key in the name of a file that is being written. A key can end with temporarySuffix too.
+var temporaryNamePattern = regexp.MustCompile(`\.[0-9a-f]+\` + temporarySuffix + `$`)
 
 // directoryBucket stores each object in a file. Only fs.ErrNotExist means that a file or a directory is absent.
 type directoryBucket struct {
@@ -143,7 +146,7 @@ func (b *directoryBucket) visitFiles(ctx context.Context, prefix string, isShall
 
 func (b *directoryBucket) visitKeys(ctx context.Context, prefix string, isShallow bool, visit func(listedKey) error) error {
 	return b.visitFiles(ctx, prefix, isShallow, func(file listedKey) error {
-		if strings.HasSuffix(file.name, temporarySuffix) {
+		if strings.HasSuffix(file.name, temporarySuffix) && temporaryNamePattern.MatchString(file.name) {
 			return nil
 		}
 		return visit(file)
@@ -152,8 +155,7 @@ func (b *directoryBucket) visitKeys(ctx context.Context, prefix string, isShallo
 
 func (b *directoryBucket) deleteUnfinishedUploads(ctx context.Context, prefix string, isAbandoned func(key string) bool) error {
 	return b.visitFiles(ctx, prefix, false, func(file listedKey) error {
-		name, isTemporary := strings.CutSuffix(file.name, temporarySuffix)
-		if !isTemporary || !isAbandoned(strings.TrimSuffix(name, path.Ext(name))) {
+		if key := temporaryNamePattern.ReplaceAllString(file.name, ""); key == file.name || !isAbandoned(key) {
 			return nil
 		}
 		return ignoreMissingObject(b.deleteKey(ctx, file.name))

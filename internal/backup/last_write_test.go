@@ -4,6 +4,7 @@ import (
 	"os"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -36,4 +37,30 @@ func TestOutdatedCopyOfTheStoreGetsEveryDatabaseAndTombstone(t *testing.T) {
 	recovered, report := f.recoverFleet(ClusterRestore{})
 	require.Equal(t, 1, report.RestoredCount)
 	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
+}
+
+func TestLongerWindowExpectsNoCollectedObject(t *testing.T) {
+	t.Parallel()
+	for name, firstWindow := range map[string]time.Duration{"short": MinWindow, "shortened": DefaultWindow} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, database := newSettingFixture(t)
+			setWindow := func(window time.Duration) {
+				require.NoError(t, f.coordinator.ChangeStore(t.Context(), StoreChange{Window: window, Method: ChangeByCopy}))
+				_, err := f.config.loadStoreIDs(t.Context())
+				require.NoError(t, err)
+			}
+			f.restartWithChangedStore(func() { f.coordinator.flags.SaveLastWrite = func(LastWrite) error { return nil } })
+			setWindow(firstWindow)
+			database.uploadRow(0)
+			f.waitUntilUploaded()
+			f.stopUploader()
+			expectedIDs, key := f.coordinator.GetSetting().StoreIDs, f.coordinator.lastWrite.Load().Key
+			setWindow(MinWindow)
+			f.timeOffset.Add(int64(3 * MinWindow))
+			require.NoError(t, f.config.Store.deleteKey(t.Context(), key))
+			setWindow(DefaultWindow)
+			require.Equal(t, expectedIDs, f.coordinator.GetSetting().StoreIDs)
+		})
+	}
 }

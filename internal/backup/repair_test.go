@@ -127,3 +127,20 @@ func TestLostIdentityMarkerIsWrittenAgain(t *testing.T) {
 	require.Zero(t, report.CountDefects(), report)
 	require.Equal(t, 1, report.DatabaseCount)
 }
+
+func TestRepairRequestOfADatabaseNamedTmpIsListed(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, idleInterval)
+	f.stopUploader()
+	store := f.config.Store
+	unfinished, err := store.startUpload(ctx, store.makeRepairKey(databaseRepair, "unfinished"))
+	require.NoError(t, err)
+	defer unfinished.abort()
+	require.NoError(t, store.requestRepair(ctx, databaseRepair, "tmp"))
+	for range 2 {
+		requests, err := store.listRepairRequests(ctx)
+		require.NoError(t, err)
+		require.Equal(t, []string{"tmp"}, requests[databaseRepair])
+		require.NoError(t, store.deleteUnfinishedUploads(ctx, store.clusterPrefix, func(string) bool { return true }))
+	}
+}

@@ -1,13 +1,6 @@
-"""In a directory store, the damaged backup of a database named `tmp` is never repaired, so that database is lost with the cluster.
+"""In a directory store, the damaged backup of a database named `tmp` is repaired, although its request ends like a temporary file.
 
-Promise (docs/backup.md: Verify the backup): a running cluster notices the request of `backup verify` within 16 s, uploads a new base
-image of each failed database, and the repeated command exits with 0.
-
-The store loses the objects of two databases. `backup verify` reports both. `shop` is repaired, and `tmp` still fails after a minute of
-repetitions. After the loss of the cluster, `backup restore` cannot create it.
-
-Cause: Store.makeRepairKey in internal/backup/repair.go names the request `repairs/database.tmp`. directoryBucket.visitKeys in
-internal/backup/directory_bucket.go hides every file that ends with temporarySuffix, ".tmp".
+Promise (docs/backup.md: Verify the backup): a running cluster uploads a new base image of each failed database, and the repeated command exits with 0.
 
 CONTROL=1 names the database `temp`.
 """

@@ -1,18 +1,8 @@
-"""A longer restore window makes the cluster abandon its intact store, and `backup restore` fails until each database is uploaded again.
+"""A longer restore window keeps the store's identity, also if retention has archived the last object that a node has written.
 
-Promise (docs/backup.md): the store has every commit but those of the last 10 s, and `backup restore` returns each database.
-`backup set-store --restore-window` changes only the window.
+Promise (docs/backup.md): `backup restore` returns each database, and `backup set-store --restore-window` changes only the window.
 
-The databases are idle, and retention has archived their objects. The operator raises the window from 1 to 24 hours. A storage node then takes
-the store for an outdated copy, and gives it a new identity, which voids the manifest. If the cluster is lost before all databases are
-uploaded again, `backup restore` exits with 1 and omits databases whose last commit was hours ago. With the default window, the same needs
-a node without an upload for 7 days, and a new window above 14 days.
-
-Cause: ClusterStore.checkLastWrite in internal/backup/last_write.go expects the node's last object to exist for half of the current window.
-The collector has deleted it under the former one.
-
-To skip the hours, the script advances the clocks of those processes together, always forward.
-CONTROL=1 sets a window of 2 hours.
+The window grows from 1 to 24 hours. To skip the hours, the script advances the clocks of the nodes together. CONTROL=1 sets a window of 2 hours.
 """
 import glob
 import tempfile
