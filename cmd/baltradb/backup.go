@@ -117,7 +117,8 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 		SkipsSnapshots: c.SkipSnapshots, Replaces: c.Replace, IgnoredClusterIDs: c.IgnoreDeletionsIn, PartIndex: c.Part.index, PartCount: c.Part.count,
 	}
 	recovery.Target.Client = kvclient.New(kvclient.Config{Sender: target.GetSender(), HashKey: target.GetIdentity().HashKey})
-	targetStore, err := c.openTargetStore(ctx, target)
+	clusterStore := backup.ConnectClusterStore(backup.Config{}, target)
+	targetStore, err := c.openTargetStore(ctx, clusterStore, targetID)
 	if err != nil {
 		return err
 	}
@@ -130,7 +131,10 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 	if clusterIDs, err := targetStore.ListClusters(ctx); err != nil {
 		return err
 	} else if slices.Contains(clusterIDs, targetID) {
-		recovery.Target.Store = targetStore.SelectCluster(targetID)
+		// The store follows the target's setting, so that a concurrent change of its store loses no snapshot.
+		if recovery.Target.Store, err = clusterStore.MakeAliasedStore(ctx, targetStore); err != nil {
+			return err
+		}
 	}
 	report, err := recovery.Run(ctx)
 	if err != nil {
@@ -139,9 +143,8 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 	return c.printReport(report, sourceID)
 }
 
-// openTargetStore follows the target's setting, so that a concurrent change of its store loses no snapshot.
-func (c *restoreBackupCommand) openTargetStore(ctx context.Context, target *control.Client) (*backup.Store, error) {
-	clusterStore := backup.ConnectClusterStore(backup.Config{}, target)
+// openTargetStore returns the target's current store, as this machine reaches it.
+func (c *restoreBackupCommand) openTargetStore(ctx context.Context, clusterStore *backup.ClusterStore, targetID string) (*backup.Store, error) {
 	if setting, err := clusterStore.FetchSetting(ctx); err != nil {
 		return nil, err
 	} else if setting.Epoch != 0 && cmp.Or(c.TargetBackupURL, setting.URL) == setting.URL {
@@ -151,7 +154,7 @@ func (c *restoreBackupCommand) openTargetStore(ctx context.Context, target *cont
 	if err != nil {
 		return nil, err
 	}
-	return store, store.SelectCluster(target.GetIdentity().ClusterID).CheckRestorable(ctx)
+	return store, store.SelectCluster(targetID).CheckRestorable(ctx)
 }
 
 // waitForCluster checks that a cluster uses store, which a new one shows soon after its initialization.

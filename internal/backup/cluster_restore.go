@@ -277,13 +277,14 @@ func (r *restoreRun) restoreDatabase(ctx context.Context, database *storedDataba
 		}
 	}
 	state, passwordLoss, err := r.replayWithLatestPasswords(ctx, database, chain)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		_, err = r.Target.Client.ImportDatabase(ctx, database.key.name, create, state)
 	}
-	if _, err = r.Target.Client.ImportDatabase(ctx, database.key.name, create, state); err == nil && passwordLoss != "" {
+	if err == nil && passwordLoss != "" {
 		r.updateReport(func(report *RestoreReport) { report.LostRolePasswords[database.key.name] = passwordLoss })
 	}
-	return lostSnapshotIDs, err
+	collectedIDs, err := r.endImport(ctx, create, err)
+	return append(lostSnapshotIDs, collectedIDs...), err
 }
 
 // replayWithLatestPasswords returns the state of chain with the latest passwords of its roles. If the backup has lost the latest

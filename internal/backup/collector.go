@@ -187,6 +187,7 @@ type examinedExtent struct {
 func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObject, failures *collectionFailures) (others []storedObject, err error) {
 	ctx, cancel := context.WithTimeout(ctx, jobTimeout)
 	defer cancel()
+	storeIDs := c.config.Store.getSettingStoreIDs()
 	byObject, byDatabase := map[message.ObjectID][]*examinedExtent{}, map[databaseKey][]*examinedExtent{}
 	for size, extentCount := int64(0), 0; len(objects) > 0 && size < maxCompactedSize && extentCount < maxCompactedExtentCount; objects = objects[1:] {
 		entries, err := c.config.Store.readDirectory(ctx, objects[0])
@@ -227,11 +228,12 @@ func (c *Collector) compactFirstObjects(ctx context.Context, objects []storedObj
 	maps.DeleteFunc(byObject, func(id message.ObjectID, _ []*examinedExtent) bool {
 		return failures.keptObjectNames[formatObjectName(id)]
 	})
-	return objects, c.deleteObjects(ctx, byObject, byDatabase)
+	return objects, c.deleteObjects(ctx, storeIDs, byObject, byDatabase)
 }
 
-// deleteObjects first records their removal in the manifest, where a missing object otherwise means a loss.
-func (c *Collector) deleteObjects(ctx context.Context, byObject map[message.ObjectID][]*examinedExtent, byDatabase map[databaseKey][]*examinedExtent) error {
+// deleteObjects first records their removal in the manifest, where a missing object otherwise means a loss. It stops if the
+// store has ceased to have storeIDs, since another one may lack the copies.
+func (c *Collector) deleteObjects(ctx context.Context, storeIDs []uint64, byObject map[message.ObjectID][]*examinedExtent, byDatabase map[databaseKey][]*examinedExtent) error {
 	var records []message.ManifestRecord
 	for database, extents := range byDatabase {
 		record := c.config.makeRecord(message.ManifestRemoval, database)
@@ -246,7 +248,9 @@ func (c *Collector) deleteObjects(ctx context.Context, byObject map[message.Obje
 	}
 	err := c.config.Store.recordAndMerge(ctx, c.manifestWriter, records)
 	for id := range byObject {
-		if err == nil {
+		if !slices.Equal(storeIDs, c.config.Store.getSettingStoreIDs()) {
+			return errFormerIdentity
+		} else if err == nil {
 			err = ignoreMissingObject(c.config.Store.deleteKey(ctx, c.config.Store.makeObjectKey(id)))
 		}
 	}

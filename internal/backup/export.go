@@ -276,17 +276,32 @@ func (e *export) writeImageAtCursor(ctx context.Context) error {
 		// The incarnation of that version is unknown.
 		return message.StatusTooOld
 	}
-	imageTime := cmp.Or(state.PendingTime, e.config.getTime())
-	if state.Cursor == 0 && state.StoreID != 0 {
-		// The image replaces the first one of a database of storage format 1, and has its state. Another time would mean a rollback.
-		index, err := e.log.ListExtents(ctx, &message.ListExtents{DatabaseID: e.database.id})
-		if err != nil {
-			return err
-		} else if len(index) > 0 && index[0].To == 0 {
-			imageTime = index[0].FirstTime
-		}
+	image := makeImageExtent(state.Cursor, cmp.Or(state.PendingTime, e.config.getTime()))
+	replaced, isReplacing, err := e.findReplacedImage(ctx, image)
+	if err != nil {
+		return err
 	}
-	return e.writeImage(ctx, makeImageExtent(state.Cursor, imageTime), incarnation, max(version, state.Cursor), true)
+	// Both have the same state, and earlier times may need it. For the first image of a database of storage format 1, another time
+	// would mean a rollback. A repair needs a later time, so that no restore prefers a copy of the damaged image.
+	if isReplacing && (state.Cursor == 0 || !slices.Contains(e.storeIDs, state.StoreID)) {
+		image = makeImageExtent(state.Cursor, replaced.FirstTime)
+	}
+	if err := e.writeImage(ctx, image, incarnation, max(version, state.Cursor), true); err != nil || !replaced.Object.IsArchive {
+		return err
+	}
+	return e.config.scheduleReview(ctx, replaced.Object)
+}
+
+// findReplacedImage returns the extent of the index that has the key of image.
+func (e *export) findReplacedImage(ctx context.Context, image message.Extent) (replaced message.Extent, isFound bool, _ error) {
+	if e.page.State.StoreID == 0 {
+		return replaced, false, nil
+	}
+	index, err := e.log.ListExtents(ctx, &message.ListExtents{DatabaseID: e.database.id, Resume: image.AppendKey(nil)})
+	if err != nil || len(index) == 0 || index[0].From != image.From || index[0].To != image.To {
+		return replaced, false, err
+	}
+	return index[0], true, nil
 }
 
 func (e *export) startExtent(extent message.Extent, hasHeader bool) *extentWriter {

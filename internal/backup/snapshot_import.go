@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sort"
+	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -76,12 +77,50 @@ func getImportNonce(imported entry) uint32 {
 	return 0
 }
 
+// importReviewDelay is the age at which the collector deletes the archive of an import whose process has died, unless the window is longer.
+const importReviewDelay = DefaultWindow
+
+// startImportArchive postpones the first review, because the rows of a database can take longer than the window to follow its snapshots.
+func (r *restoreRun) startImportArchive(ctx context.Context, name string) (*objectWriter, error) {
+	config := *r.importConfig
+	archive, err := config.Store.startObject(ctx, config.getTime(), true, config.Client.OpenChangeLog(name).GetHomeKey())
+	if err != nil {
+		return nil, err
+	}
+	requestTime := config.GetWallTime().Add(max(0, importReviewDelay-config.getWindow()))
+	config.GetWallTime = func() time.Time { return requestTime }
+	if err := config.scheduleReview(ctx, archive.id); err != nil {
+		archive.abort()
+		return nil, err
+	}
+	return archive, nil
+}
+
+// endImport follows the attempt to create a database, which has failed with createError or succeeded. It returns the IDs of the
+// snapshots of create whose state the store has lost meanwhile.
+func (r *restoreRun) endImport(ctx context.Context, create *message.Create, createError error) (lostIDs []string, _ error) {
+	if len(create.Extents) == 0 {
+		return nil, createError
+	} else if createError != nil {
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+		defer cancel()
+		// After a failure, the first review deletes the archive.
+		_ = r.importConfig.scheduleReview(ctx, create.Extents[0].Object)
+		return nil, createError
+	}
+	missing, err := r.Target.Store.findMissingExtents(ctx, create.Extents[len(create.Extents)-1:])
+	for index := 0; len(missing) > 0 && index < len(create.Snapshots); index++ {
+		lostIDs = append(lostIDs, create.Snapshots[index].FormatID())
+	}
+	return lostIDs, err
+}
+
 // importSnapshots writes the states of a database's snapshots to one archive, and adds them to create.
 func (r *restoreRun) importSnapshots(ctx context.Context, database *storedDatabase, create *message.Create) (lostIDs []string, err error) {
 	if _, err := r.Target.Client.GetDatabase(ctx, database.key.name); !errors.Is(err, kv.ErrDatabaseNotFound) {
 		return nil, cmp.Or(err, kv.ErrDatabaseExists)
 	}
-	archive, err := r.importConfig.startArchive(ctx, database.key.name)
+	archive, err := r.startImportArchive(ctx, database.key.name)
 	if err != nil {
 		return nil, err
 	}

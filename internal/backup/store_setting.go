@@ -116,6 +116,24 @@ func (c *ClusterStore) MakeStore(ctx context.Context) (*Store, error) {
 	return c.makeFencedStore(first), nil
 }
 
+// MakeAliasedStore is MakeStore for a process that reaches the current store as alias. It reaches a later store by the URL of the Setting.
+func (c *ClusterStore) MakeAliasedStore(ctx context.Context, alias *Store) (*Store, error) {
+	if alias.cluster == c {
+		return alias, nil
+	}
+	waitContext, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	if err := c.waitForSetting(waitContext); err != nil {
+		return nil, err
+	}
+	setting, selected := c.GetSetting(), alias.SelectCluster(c.clusterID)
+	c.storesByURL.Store(setting.URL, selected)
+	fenced := c.makeFencedStore(selected)
+	// A listing checks the epoch marker.
+	_, err := fenced.listStoreIDs(ctx)
+	return fenced, err
+}
+
 // MakeDeferredStore returns a store that works once the cluster has a Setting.
 func (c *ClusterStore) MakeDeferredStore(filterDrops kv.DropFilter) *Store {
 	return c.makeFencedStore(&Store{requestedSize: semaphore.NewWeighted(maxRequestedSize), FilterDrops: filterDrops})
@@ -226,6 +244,14 @@ func (c *ClusterStore) openStore(ctx context.Context, url string) (*Store, error
 	}
 	cached, _ := c.storesByURL.LoadOrStore(url, opened.SelectCluster(c.clusterID))
 	return cached.(*Store), nil
+}
+
+// getSettingStoreIDs returns nil if s follows no Setting.
+func (s *Store) getSettingStoreIDs() []uint64 {
+	if s.cluster == nil {
+		return nil
+	}
+	return s.cluster.GetSetting().StoreIDs
 }
 
 // watchSetting returns a channel that the next change of the settings closes, or nil if s follows none.

@@ -4,9 +4,12 @@
 
 **How it shows.** `backup set-store --moved` loses a snapshot that the copy has, if retention has archived its extents since the copy was made.
 
-**Cause,** as read in the code. `Store.relocateChain` and `Config.repairIndex` in `internal/backup/extent_copies.go` only look for a newer copy of a missing extent, and the former only after
+**Cause.** `Store.relocateChain` and `Config.repairIndex` in `internal/backup/extent_copies.go` only look for a newer copy of a missing extent, and the former only after
 a range recovery. `Collector.markNeededExtents` in `collector.go` compares locations, so it takes the original for garbage.
 
-**Open.** No fix has been tried.
+**Fix.** A reader and the collector also accept an older object with the same extent in place of a missing archive. The collector puts it in the index, and so archives it again.
+An imported extent must have the nonce of the database's snapshots. A collection deletes nothing once the store's identity has changed since its start, because its copies are in the former store.
 
-**Test.** The expected failure test/bugs/backup/moved_store_loses_archived_snapshot.
+**Cost.** Until that collection, each restore of the snapshot lists the objects and reads the directories of some.
+
+**Tests.** `TestMovedStoreKeepsASnapshotThatWasArchivedAfterTheCopy`, `TestMoveDuringACollectionKeepsTheOriginalObjects`, test/bugs/backup/moved_store_loses_archived_snapshot.

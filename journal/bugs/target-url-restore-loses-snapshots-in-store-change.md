@@ -4,9 +4,11 @@
 
 **How it shows.** `backup restore --target-backup-url` writes snapshots to the sealed former store after a `backup set-store`, and exits with 0.
 
-**Cause,** as read in the code. `restoreBackupCommand.openTargetStore` in `cmd/baltradb/backup.go` returns a plain Store for that flag, and checks it once. Only the default follows the
+**Cause.** `restoreBackupCommand.openTargetStore` in `cmd/baltradb/backup.go` returns a plain Store for that flag, and checks it once. Only the default follows the
 cluster's setting, and confirms the epoch after each write.
 
-**Open.** No fix has been tried.
+**Fix.** The flag only replaces the URL that the setting has at the start (`ClusterStore.MakeAliasedStore`). Each write confirms the epoch, and a later store is reached by the URL of the nodes.
 
-**Test.** The expected failure test/bugs/backup/target_url_restore_loses_snapshots_in_store_change.
+**Cost.** If this machine cannot reach the later store, the remaining databases with snapshots fail, and the command must be repeated with another URL.
+
+**Tests.** `TestRestoreThroughAnAliasFollowsAChangeOfTheStore`, test/bugs/backup/target_url_restore_loses_snapshots_in_store_change.

@@ -1,17 +1,8 @@
-"""After `backup set-store --moved`, the rows of a deleted database stay in the store for good.
+"""After `backup set-store --moved`, the rows of a deleted database leave the store, also if its chain was one base image in an archive of its own.
 
-Promise (docs/backup.md: Deleted databases): a deleted database's bytes leave the store within about one restore window, except from an
-archive of which other databases still need half.
+Promise (docs/backup.md: Deleted databases): a deleted database's bytes leave the store within about one restore window.
 
-An idle database's chain is one base image, in an archive of its own. The store is copied, and `set-store --moved` uploads the database
-again. It is then deleted. Eight windows later, the cluster has no database, but the first archive still holds its rows, and has no review.
-
-Cause: export.writeImageAtCursor in internal/backup/export.go gives the new image the same From and To, so attempt.writeExtents in
-internal/storage/concurrency/extent_index.go overwrites the index entry of the former. Only Config.removeExtents in
-internal/backup/retention.go schedules an archive's review. `--abandon-former` with the current URL and a repair use the same code.
-
-To skip the hours, the script advances the clocks of those processes together, always forward.
-CONTROL=1 changes the store without --moved.
+To skip the hours, the script advances the clocks of the nodes together. CONTROL=1 changes the store without --moved.
 """
 import glob
 import os

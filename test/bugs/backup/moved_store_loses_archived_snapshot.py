@@ -1,18 +1,9 @@
-"""`backup set-store --moved` loses a snapshot that the copy has, if retention has archived its extents since the copy was made.
+"""After `backup set-store --moved`, a snapshot that the copy has stays restorable, also if retention has archived its extents since the copy was made.
 
 Promise (docs/backup.md: Change the store): with --moved, "the snapshots that it has stay restorable".
-docs/restore.md: a snapshot lasts until it is deleted.
 
-The store is copied with a snapshot's objects. Before the operator runs `set-store --moved`, the hourly collection copies those extents to
-an archive of the former store, and updates the index. Afterwards the snapshot's clone gets 400, since the copy lacks that archive. The next
-collection deletes the snapshot's intact objects from the copy, because no index names them. With any window, this affects each snapshot
-whose objects leave the window between the copy and the command.
-
-Cause: Store.relocateChain and Config.repairIndex in internal/backup/extent_copies.go only look for a newer copy of a missing extent, and the
-former only after a range recovery. Collector.markNeededExtents in collector.go compares locations, so it takes the original for garbage.
-
-To skip the hours, the script advances the clocks of those processes together, always forward.
-CONTROL=1 runs the command before that collection.
+The snapshot is cloned after the move, and after the next collection. To skip the hours, the script advances the clocks of the nodes together.
+CONTROL=1 runs the command before the collection that archives the extents.
 """
 import glob
 import os

@@ -1,16 +1,8 @@
-"""After `backup set-store --moved` to a complete copy, every earlier time in the restore window is refused for an idle database.
+"""After `backup set-store --moved` to a complete copy, earlier times stay restorable for an idle database whose chain is one base image.
 
-Promise (docs/guarantees.md: Other promises): any moment of the restore window can be restored, unless it precedes the creation or
-lies in a gap.
+Promise (docs/guarantees.md: Other promises): any moment of the restore window can be restored, unless it precedes the creation or lies in a gap.
 
-The database has been idle for longer than the window, and its chain is one base image. The store is copied while nothing is written,
-and `set-store --moved` uploads the database again. A clone or restore at 30 minutes before that gets 400, although the copy has the image.
-
-Cause: export.writeImageAtCursor in internal/backup/export.go gives the new image the same From and To and the current time, so
-attempt.writeExtents in internal/storage/concurrency/extent_index.go overwrites the only entry that covers earlier times.
-
-To skip the hours, the script advances the clocks of those processes together, always forward.
-CONTROL=1 changes the store without --moved.
+To skip the hours, the script advances the clocks of the nodes together. CONTROL=1 changes the store without --moved.
 """
 import datetime
 import os

@@ -1,17 +1,8 @@
-"""A `backup restore` that outlasts the new cluster's restore window exits with 0, but the collector has deleted the snapshots that it lists.
+"""A `backup restore` that outlasts the new cluster's restore window keeps the snapshots that it lists.
 
 Promise (docs/backup.md: Restore a lost cluster): each database returns with its snapshots, or the command names what it lacks.
-docs/restore.md: a snapshot lasts until it is deleted.
 
-The new cluster has --restore-window 1h, and the restore of one database takes just over an hour, as that of 200 GB or over a slow link does.
-The command first copies the snapshots to an archive in the new store, and only then the rows. The archive's review is due one window after
-its start. No index names it yet, so the collector deletes it. The database is then created with its snapshots, whose clones get 400.
-`backup verify` exits with 0, because the manifest has the removal.
-
-Cause: restoreRun.importSnapshots in internal/backup/snapshot_import.go uses Config.startArchive, which schedules that review. Unlike an
-upload (Config.getUploadTimeout), restoreRun.restoreDatabase in cluster_restore.go has no timeout, and does not check the archive again.
-
-To skip the hour, the script advances their wall clocks together by 61 minutes during the restore.
+The window is 1 hour. The script advances the clocks of the nodes together by 61 minutes, between the copy of the snapshots and that of the rows.
 CONTROL=1 advances them by 30 minutes.
 """
 import glob

@@ -1,14 +1,6 @@
-"""`backup restore --target-backup-url` writes snapshots to the sealed former store after a `backup set-store`, and exits with 0.
+"""`backup restore --target-backup-url` writes snapshots to the new store after a concurrent `backup set-store`.
 
 Promise (docs/backup.md: Restore a lost cluster): each database returns with its snapshots, or the command names what it lacks.
-docs/backup.md: Change the store: snapshots carry over to the new store.
-
-The operator's machine reaches the new cluster's store by another path, so the restore gets --target-backup-url. While it runs,
-`backup set-store` moves the cluster to another store. Both commands exit with 0. Each database that is restored after the copy lists its
-snapshots, but their clones get 400, and their only states are in the former store, which the operator is told to delete.
-
-Cause: restoreBackupCommand.openTargetStore in cmd/baltradb/backup.go returns a plain Store for that flag, and checks it once. Only the
-default follows the cluster's setting, and confirms the epoch after each write.
 
 CONTROL=1 omits --target-backup-url.
 """
