@@ -19,9 +19,13 @@ from the entries of 063643c6, and from those before an `ALTER DATABASE ... SET`.
 Where the hint fails, the write scans the index, and holds the read locks of that scan. A GIN index over a `timestamptz` column or a setting is always scanned,
 because a hint can be a subset of the row's terms.
 
-**Limits.** A GIN function that gives such a subset for another reason, such as a new body, leaves postings behind until `REINDEX`. The search of an exclusion constraint evaluates stored rows in the writer's
-session, as PostgreSQL does, but can visit more rows.
-
 **Tests.** `TestSQL/access/index_functions`, `TestDeleteFindsTheEntriesOfAChangedFunction`, test/bugs/roles/delete_under_other_search_path_corrupts_index, update_reveals_unreadable_column,
 write_requires_execute_on_index_function, cascade_runs_role_code_as_owner and index_function_with_path_runs_writer_code, and test/bugs/sql/index_function_resolves_helper_of_other_schema,
 index_scan_disagrees_with_function_call, upgrade_corrupts_function_index and database_default_corrupts_function_index.
+
+## Open
+
+A GIN function that gives a subset for another reason, such as a new body, leaves postings behind until `REINDEX` (test/bugs/sql/changed_gin_function_keeps_deleted_row). A fix needs a scan for each write,
+a call of the function for each result of a search, or a new format that stores a row's number of terms.
+
+The search of an exclusion constraint evaluates stored rows in the writer's session, as PostgreSQL does, but can visit more rows.
