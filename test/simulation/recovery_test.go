@@ -145,7 +145,7 @@ func (c *cluster) deleteSuspendedLedgers(ledgers *ledgerWorkload, reported []adm
 		})
 		if index < 0 {
 			continue
-		} else if max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime)) > model.deletionIndex {
+		} else if savedIndex := max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime)); model.states[savedIndex].content != noDatabase {
 			c.reportViolation("the recovery has suspended database %s, which had an upload: %s", model.name, reported[index].Reason)
 		}
 		c.requireNoError(c.deleteLedger(model), "delete the suspended database "+model.name)
