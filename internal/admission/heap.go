@@ -51,7 +51,7 @@ func (h *heapMonitor) readMetrics(accountedSize int64) {
 //
 // Go does not attribute memory to goroutines. The suspects are the active statements during which the unaccounted heap has
 // grown by more than a tenant may use. Among them a stalled one is chosen, or else the youngest, since any older one has
-// run without causing growth. If other tenants have run beside a suspect that meters itself, the growth may be theirs. It is
+// run without causing growth. If other tenants have run beside a suspect, the growth may be theirs. It is
 // then ended only to save the node, and its error does not blame its database.
 func (w *Watchdog) limitHeap(now time.Duration) {
 	h := &w.heap
@@ -63,10 +63,10 @@ func (w *Watchdog) limitHeap(now time.Duration) {
 		}
 		hasGrown := h.cycleCount >= h.nextCycleCount && h.unaccountedSize-s.minUnaccountedSize > s.meter.memory.limit*accountedPercent/100
 		isAtRisk := h.isNearlyFull || h.isUnderPressure && !s.hasNeighbors
-		isSuspect := s.isStalled() && (hasGrown || h.isCritical) || hasGrown && isAtRisk && now-s.activeAt < maxInactiveTime
+		isSuspect := s.isStalled() && (hasGrown && (!s.hasNeighbors || h.isUnderPressure) || h.isCritical) || hasGrown && isAtRisk && now-s.activeAt < maxInactiveTime
 		if isSuspect && s.meter.watch.getFailure() == nil && (victim == nil || s.isStalled() && !victim.isStalled() ||
 			s.isStalled() == victim.isStalled() && s.startedAt > victim.startedAt) {
-			victim, isCauseKnown = s, hasGrown && (s.isStalled() || !s.hasNeighbors)
+			victim, isCauseKnown = s, hasGrown && !s.hasNeighbors
 		}
 	}
 	if victim == nil {

@@ -42,18 +42,28 @@ func TestOnlyLightTenantsOverdrawTheNode(t *testing.T) {
 
 func TestHeapGrowthIsNotBlamedOnLongStatementBesideOthers(t *testing.T) {
 	for _, testCase := range []struct {
-		hasNeighbor, isNearlyFull bool
-		expectedCode              sqlstate.Code
-	}{{false, false, sqlstate.OutOfMemory}, {true, false, ""}, {true, true, sqlstate.InsufficientResources}} {
+		hasNeighbor, isStalled, isUnderPressure, isNearlyFull bool
+		expectedCode                                          sqlstate.Code
+	}{
+		{isUnderPressure: true, expectedCode: sqlstate.OutOfMemory},
+		{hasNeighbor: true, isUnderPressure: true},
+		{hasNeighbor: true, isUnderPressure: true, isNearlyFull: true, expectedCode: sqlstate.InsufficientResources},
+		{isStalled: true, expectedCode: sqlstate.OutOfMemory},
+		{hasNeighbor: true, isStalled: true},
+		{hasNeighbor: true, isStalled: true, isUnderPressure: true, expectedCode: sqlstate.InsufficientResources},
+	} {
 		scheduler, node := NewScheduler(clock.System, 1), NewMemoryAccount(nil, 64<<20)
 		newMeter := func() *Meter { return NewMeter(scheduler, new(Share), NewMemoryAccount(node, 16<<20)) }
 		watchdog, long := NewWatchdog(WatchdogConfig{Memory: node, Logger: slog.New(slog.DiscardHandler)}), newMeter()
 		long.watch.owner = new(testOwner)
 		watchdog.statements = []*watchedStatement{{meter: long, activeAt: time.Second}}
+		if testCase.isStalled {
+			watchdog.statements[0].stallTime = minStallTime
+		}
 		if testCase.hasNeighbor {
 			watchdog.recordNeighbors([]*Meter{newMeter()})
 		}
-		watchdog.heap = heapMonitor{unaccountedSize: 64 << 20, isUnderPressure: true, isNearlyFull: testCase.isNearlyFull}
+		watchdog.heap = heapMonitor{unaccountedSize: 64 << 20, isUnderPressure: testCase.isUnderPressure, isNearlyFull: testCase.isNearlyFull}
 		watchdog.limitHeap(time.Second)
 		if err := long.watch.getFailure(); testCase.expectedCode == "" {
 			require.NoError(t, err)
