@@ -6,6 +6,7 @@
 
 **Cause.** An untyped parameter or array literal took the domain's base type without its modifier, which the cast then applied explicitly.
 
-**Fix.** Such a parameter keeps the modifier, and its input enforces it. An array literal is checked when it is bound. The same holds inside `ARRAY[...]` and `ROW(...)`.
+**Fix.** Such a parameter keeps the modifier, and its input enforces it. An array literal is checked when it is bound. The same holds inside `ARRAY[...]` and `ROW(...)`,
+under `COLLATE`, and for a parameter whose domain `PREPARE` declares.
 
-**Tests.** `TestSQL/types/domain_input` and `sql/domain_cast_truncates_parameter`.
+**Tests.** `TestSQL/types/domain_input`, `sql/prepared_domain_parameter_is_truncated` and `sql/domain_cast_truncates_parameter`.

@@ -29,6 +29,12 @@ func (b *Binder) castToDomains(expr *plan.Expr, target *types.Type) *plan.Expr {
 func (b *Binder) applyDomainInput(expr *plan.Expr, target *types.Type) *plan.Expr {
 	switch {
 	case !expr.Type.Is(types.Unknown) || !target.IsNamedByDomain():
+	case expr.Kind == plan.ExprCollate:
+		if arg := b.applyDomainInput(expr.Args[0], target); arg != expr.Args[0] {
+			collated := *expr
+			collated.Args, collated.Type = []*plan.Expr{arg}, arg.Type.WithCollation(expr.Collation.Collation)
+			return &collated
+		}
 	case expr.Kind == plan.ExprParameter:
 		expr = b.assignType(expr, target)
 		b.ParameterTypes[expr.Index] = target.StripDomain()

@@ -335,7 +335,7 @@ func (e *Executor) executePrepare(source *compiler.Statement, node *pg.PrepareSt
 		if err != nil {
 			return err
 		}
-		oids[index], declaredTypes[index] = resolved.OID, resolved
+		oids[index], declaredTypes[index] = resolved.GetCatalogOID(), resolved
 	}
 	// AS is reserved, so its first occurrence precedes the body.
 	lexer := parser.NewLexer(source.Text)

@@ -118,8 +118,50 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 	}
 	isUnchanged = root.Kind == plan.ExprColumn && isWidening(column.Type, target) && !target.ContainsDomain &&
 		slices.Equal(catalog.ListColumnIDs(bound.Dependencies, t.table.OID), []catalog.ColumnID{column.ID})
+	if err := t.labelRowDefault(column, target); err != nil {
+		return false, err
+	}
 	column.Type = target
 	return isUnchanged, t.retypeDefault(column)
+}
+
+// labelRowDefault spells out the conversion of a row constructor to the column's current type, which a column of type target would
+// not apply to the default or the generation expression.
+func (t *tableEditor) labelRowDefault(column *catalog.Column, target *types.Type) error {
+	text, formatter, rowType := &column.Default, t.getFormatter(), column.Type.GetBaseType()
+	if column.Generated != "" {
+		text = &column.Generated
+	}
+	if *text == "" || rowType.Fields == nil || rowType.Is(target) {
+		return nil
+	}
+	site := binder.ExpressionSite{Table: t.getSaved(), Type: rowType}
+	bound, err := formatter.FormatText(site, *text)
+	if err != nil || bound.Root.Kind != plan.ExprRow || bound.Root.Explicit {
+		return err
+	}
+	if canTruncate(bound.Root) {
+		return sqlstate.Unsupportedf(`changing the type of column "%s", whose ROW(...) expression is converted to a field with a length limit,`, column.Name).
+			WithHint("Drop the expression first, or add a cast to it.")
+	}
+	labeled, err := formatter.FormatText(site, *text+"::"+formatter.Output.FormatType(rowType))
+	*text = labeled.Text
+	return err
+}
+
+// canTruncate reports whether the implicit conversion expr can reject a value that an explicit one would truncate.
+func canTruncate(expr *plan.Expr) bool {
+	if expr.Explicit || expr.Kind != plan.ExprRow && expr.Kind != plan.ExprCast {
+		return false
+	} else if expr.Kind == plan.ExprRow {
+		return slices.ContainsFunc(expr.Args, canTruncate)
+	} else if arg := expr.Args[0]; arg.Kind == plan.ExprConstant && arg.Type.Is(expr.Type) {
+		_, err := expr.Type.ApplyTypmod(arg.Value, false)
+		return err != nil
+	}
+	element := cmp.Or(expr.Type.Element, expr.Type)
+	return element.Fields != nil ||
+		expr.Type.Typmod != types.NoTypmod && slices.Contains([]types.Family{types.FamilyText, types.FamilyBPChar, types.FamilyBitString}, element.Family)
 }
 
 func newUncastableColumnError(name string, target *types.Type, hasUsing bool) error {
