@@ -2,9 +2,11 @@ package sql_test
 
 import (
 	"context"
+	"fmt"
 	"sync/atomic"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -61,4 +63,30 @@ func TestBlindUpdateThatReturnsItsKeyNeedsNoSecondRequest(t *testing.T) {
 	require.Zero(t, sender.matchCount.Load())
 	connection.Run("COMMIT")
 	require.Equal(t, "2", connection.Run("SELECT max(balance) - min(balance) FROM account"))
+}
+
+func TestStatefulCallKeepsBatchesThatItCannotAffect(t *testing.T) {
+	const rowCount = 2000
+	sender := &matchCountingSender{isMatch: func([]byte) bool { return true }}
+	connection := connectThroughSender(t, sender)
+	connection.Run(fmt.Sprintf(`CREATE TABLE item (id int PRIMARY KEY, created_at timestamptz DEFAULT now(), price int);
+		INSERT INTO item (id) SELECT generate_series(1, %d);
+		CREATE TABLE archive (id int PRIMARY KEY, author text DEFAULT current_setting('app.user_id'));
+		CREATE FUNCTION get_price(id int) RETURNS int LANGUAGE plpgsql AS 'BEGIN UPDATE account SET balance = 1 WHERE false; RETURN id; END';
+		CREATE FUNCTION count_accounts() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM account';
+		CREATE FUNCTION has_accounts() RETURNS boolean STABLE LANGUAGE plpgsql AS 'BEGIN RETURN true OR count_accounts() > 0; END';
+		CREATE FUNCTION get_limit() RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN RETURN current_setting('app.user_id')::int; END$$;
+		CREATE FUNCTION audit_item(id int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN set_config('audit.id', id::text, true); END$$;
+		SET app.user_id = 1`, rowCount))
+	for _, statement := range []string{
+		"UPDATE item SET price = get_price(id) WHERE created_at < now() + interval '1 day' AND id >= get_limit()",
+		"UPDATE item SET price = 1 WHERE has_accounts()",
+		"WITH s AS (SELECT set_config('app.user_id', '1', true)) INSERT INTO archive SELECT id FROM item, s ON CONFLICT DO NOTHING",
+		"WITH s AS (SELECT pg_advisory_xact_lock(1)) UPDATE item SET price = 2 FROM s",
+		"SELECT audit_item(id) FROM item i WHERE NOT EXISTS (SELECT FROM item WHERE price = -i.id AND id >= get_limit())",
+	} {
+		sender.matchCount.Store(0)
+		connection.Run(statement)
+		assert.Less(t, sender.matchCount.Load(), int64(rowCount/10), statement)
+	}
 }

@@ -6,9 +6,11 @@
 
 **Cause.** The planner put every volatile condition above the whole join.
 
-**Fix.** As in PostgreSQL, the condition applies once the tables that it reads are joined, also inside a plain view or subquery. An inner join then does not start with an
-unfiltered table, which would repeat the condition for each of its rows.
+**Fix.** The rows are numbered once the tables that the condition reads are joined. The condition runs after the inner joins that follow, once for each number, and before any outer
+or lateral join, also inside a plain view or subquery. A join does not start with an unfiltered input that is as large as the condition's table, which would repeat the condition.
 
-**Cost.** The condition also runs for rows that a later join discards, as in PostgreSQL.
+**Rejected.** Running the condition before the inner joins too. A tester (a model) showed that a join of 5,000 jobs with two keys then claimed all 5,000.
 
-**Tests.** `TestSQL/dml/stateful_calls` and `sql/volatile_filter_runs_for_each_joined_row`.
+**Cost.** The condition also runs for rows that a filter on a later outer join discards, as in PostgreSQL.
+
+**Tests.** `TestSQL/dml/stateful_calls`, `sql/volatile_filter_scans_whole_table` and `sql/volatile_filter_runs_for_each_joined_row`.

@@ -50,6 +50,8 @@ type Binder struct {
 	UsedColumns plan.ColumnSet
 	// startCounters holds each Query.StartCounter. They are dependencies, but no columns of a query level.
 	startCounters plan.ColumnSet
+	// correlatedTables lists the correlated common tables that depend on no start counter.
+	correlatedTables []*commonTableEntry
 	// subquerySyntax has the syntax tree of the query of each subquery expression.
 	subquerySyntax map[*plan.Subquery]*pg.Node
 	// operatorSchemaName qualifies the innermost operator that is being bound, or is empty.

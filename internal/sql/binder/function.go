@@ -56,7 +56,10 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 		args[i] = b.Coerce(arg, call.ArgumentTypes[i])
 	}
 	b.recordVolatility(s, call.Function.Volatility)
-	b.HasStatefulCalls = b.HasStatefulCalls || plan.IsStateful(call.Function)
+	if plan.IsStateful(call.Function) {
+		b.HasStatefulCalls, b.RepeatsStatefulCalls = true, true
+		b.ChangesStableValues = b.ChangesStableValues || plan.IsSettingFunction(call.Function.Name)
+	}
 	if site.Name == "currval" || site.Name == "lastval" {
 		b.observeWriterSequences()
 	}

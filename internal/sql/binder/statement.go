@@ -36,6 +36,8 @@ func (b *Binder) BindTopLevel(node *pg.Node) *plan.Statement {
 	}
 	b.resolveUnknownTargets(query)
 	b.checkParameterTypes()
+	b.recordRoutineEffects()
+	b.addCommonTableRestarts()
 	for _, target := range query.Targets {
 		statement.Columns = append(statement.Columns, b.Registers[target.Column])
 	}

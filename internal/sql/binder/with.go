@@ -66,7 +66,7 @@ func (b *Binder) bindCommonTable(entry *commonTableEntry) {
 		b.failUnsupported("a SEARCH or CYCLE clause")
 	}
 	entry.isBinding = true
-	enclosingPeakDepth := b.peakDepth
+	enclosingPeakDepth, repeatedStatefulCalls := b.peakDepth, b.RepeatsStatefulCalls
 	b.peakDepth = b.depth
 	statement := node.Ctequery.GetSelectStmt()
 	switch {
@@ -81,7 +81,12 @@ func (b *Binder) bindCommonTable(entry *commonTableEntry) {
 		b.Writers = append(b.Writers, table)
 	}
 	entry.height, b.peakDepth = b.peakDepth-b.depth, max(b.peakDepth, enclosingPeakDepth)
-	b.addStartDependency(entry.scope, table.Query)
+	if query := table.Query; query.From == nil && query.Mutation == nil && len(query.SetFunctions) == 0 && query.OuterColumns.IsEmpty() && !entry.scope.query.Recursive {
+		b.RepeatsStatefulCalls = repeatedStatefulCalls
+	}
+	if !b.addStartDependency(entry.scope, table.Query) && !table.Query.OuterColumns.IsEmpty() {
+		b.correlatedTables = append(b.correlatedTables, entry)
+	}
 	table.Dependencies = table.Query.OuterColumns.ToSlice()
 	b.checkColumnNameCount(entry, table.Query)
 }

@@ -25,6 +25,19 @@ func (e *execution) getCommonTable(definition *plan.CommonTable) *commonTable {
 	return table
 }
 
+// hasPendingStatefulCalls reports whether the rest of the execution can make a stateful call.
+func (e *execution) hasPendingStatefulCalls() bool {
+	if !e.binding.HasStatefulCalls || e.binding.RepeatsStatefulCalls {
+		return e.binding.HasStatefulCalls
+	}
+	for definition, table := range e.commonTables {
+		if definition.Query.IsVolatile && definition.Query.From == nil && (!table.dependencies.isValid || table.rows.rowCount == 0 && !table.isExhausted) {
+			return true
+		}
+	}
+	return false
+}
+
 // start runs the query from its beginning, unless it has already started with the same dependencies.
 func (t *commonTable) start() error {
 	if !t.dependencies.refresh() {

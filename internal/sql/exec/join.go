@@ -3,7 +3,6 @@ package exec
 import (
 	"slices"
 
-	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
@@ -95,11 +94,11 @@ type rowBatcher struct {
 	nextRowCount int
 	isExhausted  bool
 
-	// A batch has one row if node can observe what the statement does for the previous row, or the reverse. That holds under
-	// plan.Binding.HasStatefulCalls, for a lock that refuses written rows, and in a set function whose caller writes a table of node.
-	execution   *execution
-	node        plan.Node
-	isSingleRow bool
+	// A batch has one row if node can observe what the statement does for the previous row, or the reverse. That holds before a
+	// stateful call, for a lock that refuses written rows, and in a set function whose caller writes a table of node.
+	execution                            *execution
+	node                                 plan.Node
+	hasObservingCall, dependsOnCallOrder bool
 }
 
 // newRowBatcher returns a batcher of input. evaluated is input, or its consumer if that also evaluates expressions ahead.
@@ -107,7 +106,7 @@ func (e *execution) newRowBatcher(input, evaluated plan.Node, columns []plan.Col
 	previousCallCount := e.observingCallCount
 	built := e.build(input)
 	return rowBatcher{input: built, columns: columns, rows: e.newTransientRowBuffer(len(columns)), execution: e, node: evaluated,
-		isSingleRow: e.observingCallCount > previousCallCount || e.binding.HasStatefulCalls && plan.GetPlanVolatility(evaluated) != builtins.Immutable}
+		hasObservingCall: e.observingCallCount > previousCallCount, dependsOnCallOrder: e.binding.DependsOnCallOrder(evaluated)}
 }
 
 func (b *rowBatcher) open(rowGoal int) error {
@@ -123,7 +122,7 @@ func (b *rowBatcher) open(rowGoal int) error {
 func (b *rowBatcher) fill(visit func() error) (bool, error) {
 	b.rows.reset()
 	b.position = 0
-	if b.isSingleRow || b.execution.scansCallerTable(b.node) {
+	if b.hasObservingCall || b.dependsOnCallOrder && b.execution.hasPendingStatefulCalls() || b.execution.scansCallerTable(b.node) {
 		b.nextRowCount = 1
 	}
 	for !b.isExhausted && b.rows.rowCount < b.nextRowCount && b.rows.memory.size < maxBatchSize {

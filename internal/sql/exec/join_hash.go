@@ -76,7 +76,7 @@ func (o *hashLookup) open(int) error {
 		return err
 	}
 	if o.dependencies.refresh() {
-		if err := o.load(); err != nil {
+		if err := o.dependencies.settings.recordReads(o.load); err != nil {
 			return err
 		}
 	}

@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -38,7 +37,7 @@ func (e *execution) newMatchMemo(node plan.Node) *matchMemo {
 	}
 	inner, isScan := node.(*plan.Scan)
 	if !isScan || !inner.IsCorrelated || inner.IsPointLookup() || inner.Filter == nil || inner.Filter.IsVolatile() ||
-		e.binding.HasStatefulCalls && plan.GetPlanVolatility(inner) != builtins.Immutable {
+		e.binding.DependsOnCallOrder(inner) {
 		return nil
 	}
 	structure := inner.GetStructure()

@@ -122,8 +122,7 @@ func (o *insertOperator) next() (bool, error) {
 
 func (o *insertOperator) startBatch() error {
 	o.nextOrdinal = 0
-	statement := o.execution.statement
-	isSingleRow := statement.CallsUserFunctions || statement.HasStatefulCalls || o.node.CallsSequenceFunctions || o.canUpdateLockedRows()
+	isSingleRow := o.execution.statement.CallsUserFunctions || o.execution.hasPendingStatefulCalls() || o.node.CallsSequenceFunctions || o.canUpdateLockedRows()
 	if err := o.batch.fill(o.writer, o.node.DefaultPositions, isSingleRow, o.readRow); err != nil || o.conflicts == nil {
 		return err
 	}

@@ -59,6 +59,9 @@ type project struct {
 }
 
 func (e *execution) newProject(node *plan.Project, input operator) operator {
+	if node.RowNumber != 0 {
+		return &rowCounter{operator: input, execution: e, register: node.RowNumber}
+	}
 	o := &project{execution: e, operator: input}
 	if len(node.Projections) == 0 {
 		return o.operator
@@ -87,7 +90,17 @@ func (e *execution) buildFilter(node *plan.Filter) operator {
 	if node.OneTime {
 		return &oneTimeFilter{input: e.build(node.Input), condition: e.compile(node.Condition)}
 	}
-	return &filter{e.build(node.Input), e, e.compile(node.Condition)}
+	o := &filter{e.build(node.Input), e, e.compile(node.Condition)}
+	if node.RowNumber != 0 {
+		evaluate, row, result := o.condition, e.newDependencyTracker([]plan.ColumnID{node.RowNumber}), types.Null
+		o.condition = func() (_ types.Datum, err error) {
+			if row.refresh() {
+				result, err = evaluate()
+			}
+			return result, err
+		}
+	}
+	return o
 }
 
 func (o *filter) next() (bool, error) {
@@ -133,6 +146,15 @@ func (o *startCounter) open(rowGoal int) error {
 	o.count++
 	o.execution.registers[o.register] = types.NewInt(o.count)
 	return o.operator.open(rowGoal)
+}
+
+type rowCounter startCounter
+
+func (o *rowCounter) next() (bool, error) {
+	hasRow, err := o.operator.next()
+	o.count++
+	o.execution.registers[o.register] = types.NewInt(o.count)
+	return hasRow, err
 }
 
 type distinct struct {

@@ -222,7 +222,7 @@ func (b *selectionBuilder) compileFixedTest(expr *plan.Expr, passing fields.Outc
 // compileOperand returns the appender that passes the value of expr to appendTests, or nil unless expr has one value
 // per execution. If that value is an error, the scan's filter reports it.
 func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fields.Test, types.Datum) ([]fields.Test, bool)) testAppender {
-	if !expr.IsRepeatable() || b.execution.binding.HasStatefulCalls && expr.GetVolatility() != builtins.Immutable {
+	if !expr.IsRepeatable() || b.execution.binding.ChangesStableValues && expr.GetVolatility() != builtins.Immutable {
 		return nil
 	}
 	operand := b.execution.compileOperand(expr)

@@ -61,7 +61,10 @@ func (r *subqueryRunner) cacheValue(read evaluator) evaluator {
 	value := r.execution.newScratch(1)
 	return func() (_ types.Datum, err error) {
 		if r.isStale() {
-			value[0], err = read()
+			err = r.dependencies.settings.recordReads(func() (err error) {
+				value[0], err = read()
+				return err
+			})
 		}
 		return value[0], err
 	}
@@ -170,7 +173,7 @@ func (q *quantifiedSubquery) load() error {
 
 func (q *quantifiedSubquery) evaluate() (types.Datum, error) {
 	if q.isStale() {
-		if err := q.load(); err != nil {
+		if err := q.dependencies.settings.recordReads(q.load); err != nil {
 			return types.Null, err
 		}
 	}

@@ -39,6 +39,21 @@ func (t Token) IsKeyword(keyword string) bool {
 	return true
 }
 
+// GetIdentifier returns the name that a TokenWord, or a TokenQuotedIdentifier without a prefix, stands for.
+func (t Token) GetIdentifier() string {
+	text := t.Text
+	if text[0] == '"' {
+		return strings.ReplaceAll(text[1:len(text)-1], `""`, `"`)
+	}
+	// PostgreSQL folds only ASCII letters.
+	return strings.Map(func(character rune) rune {
+		if 'A' <= character && character <= 'Z' {
+			return character + 'a' - 'A'
+		}
+		return character
+	}, text)
+}
+
 // Lexer splits SQL text at the same boundaries as PostgreSQL's scanner with standard_conforming_strings on. It does
 // not allocate, and it validates nothing.
 type Lexer struct {

@@ -220,10 +220,16 @@ type Filter struct {
 	Condition *Expr
 	// OneTime is set if Condition does not read Input, so that it is evaluated once, before Input starts.
 	OneTime bool
+	// RowNumber, if set, is that of a Project below. Consecutive rows with the same number share one evaluation of Condition.
+	RowNumber ColumnID
 }
 
 func (n *Filter) GetStructure() Structure {
-	return Structure{Inputs: []Node{n.Input}, Expressions: []*Expr{n.Condition}}
+	structure := Structure{Inputs: []Node{n.Input}, Expressions: []*Expr{n.Condition}}
+	if n.RowNumber != 0 {
+		structure.Reads = []ColumnID{n.RowNumber}
+	}
+	return structure
 }
 
 // CountStarts gives the register Counter a new value whenever Input starts. Buffered rows that depend on Counter are
@@ -240,9 +246,14 @@ func (n *CountStarts) GetStructure() Structure { return Structure{Inputs: []Node
 type Project struct {
 	Input       Node
 	Projections []Projection
+	// RowNumber, if set in place of Projections, receives a new value for each row.
+	RowNumber ColumnID
 }
 
 func (n *Project) GetStructure() Structure {
+	if n.RowNumber != 0 {
+		return Structure{Inputs: []Node{n.Input}, Writes: []ColumnID{n.RowNumber}}
+	}
 	return Structure{Inputs: []Node{n.Input}, Expressions: ListProjectionExprs(n.Projections),
 		Writes: ListProjectionColumns(n.Projections)}
 }

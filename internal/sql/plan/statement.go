@@ -101,9 +101,14 @@ type Binding struct {
 	LockedTables []*catalog.Table
 	// CallsUserFunctions is set if there is a call of a user-defined function.
 	CallsUserFunctions bool
-	// HasStatefulCalls is set if a called function IsStateful. Each row must then reach its consumer before an expression that is
-	// not immutable is evaluated for the next, and a result that depends on run-time parameters lasts only until they change.
+	// HasStatefulCalls is set if a called function IsStateful, or reaches such a call. Each row must then reach its consumer before
+	// a volatile expression is evaluated for the next.
 	HasStatefulCalls bool
+	// RepeatsStatefulCalls is set unless all such calls are in uncorrelated common tables without a FROM clause, which have one row.
+	RepeatsStatefulCalls bool
+	// ChangesStableValues extends HasStatefulCalls to stable expressions. It is set if a call can change a run-time parameter or
+	// the catalog, or if a stable function or a domain's check reaches a stateful call.
+	ChangesStableValues bool
 	// HasPolicies is set if row-level security applies to one of Tables.
 	HasPolicies bool
 	// CanWrite is set if Query.CanWrite is at any level.

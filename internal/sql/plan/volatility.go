@@ -10,8 +10,25 @@ import (
 // IsStateful reports whether a call of function reads or changes state that another row of its statement can use: tables,
 // run-time parameters, the current value of a sequence, or advisory locks. The values of nextval alone are unique in any order.
 func IsStateful(function *builtins.Function) bool {
-	return function.Volatility == builtins.Volatile && (function.Definition != nil || strings.Contains(function.Name, "advisory") ||
-		slices.Contains([]string{"set_config", "set_limit", "currval", "lastval", "setval"}, function.Name))
+	return function.Volatility == builtins.Volatile && (function.Definition != nil || IsStatefulBuiltin(function.Name))
+}
+
+// IsStatefulBuiltin is IsStateful for the name of a built-in function.
+func IsStatefulBuiltin(name string) bool {
+	return IsSettingFunction(name) || strings.HasPrefix(name, "pg_") && strings.Contains(name, "advisory") ||
+		slices.Contains([]string{"currval", "lastval", "setval"}, name)
+}
+
+// IsSettingFunction reports whether the built-in function name assigns a run-time parameter.
+func IsSettingFunction(name string) bool { return name == "set_config" || name == "set_limit" }
+
+// DependsOnCallOrder reports whether the evaluation of root can affect a stateful call of the statement, or the reverse.
+func (b *Binding) DependsOnCallOrder(root Node) bool {
+	if !b.HasStatefulCalls {
+		return false
+	}
+	volatility := GetPlanVolatility(root)
+	return volatility == builtins.Volatile || volatility == builtins.Stable && b.ChangesStableValues
 }
 
 // GetPlanVolatility returns the highest volatility in root, its subqueries and its common tables. A write and a row lock are
@@ -34,6 +51,8 @@ func GetPlanVolatility(root Node) builtins.Volatility {
 		case expr.IsRegister():
 		case expr.Call != nil:
 			volatility = max(volatility, expr.Call.Function.Volatility)
+		case expr.Kind == ExprDomain:
+			volatility = max(volatility, builtins.Stable)
 		case expr.Kind == ExprCast:
 			volatility = max(volatility, expr.Cast.Volatility)
 		case expr.Kind == ExprSubquery:

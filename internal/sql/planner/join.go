@@ -48,7 +48,7 @@ type joinPlanner struct {
 	items      []*joinItem
 	conditions []*plan.Expr
 	filters    []joinFilter
-	// volatileFilters apply once the items that they read are joined, as in PostgreSQL, and so once for each row of those.
+	// volatileFilters run at most once for each row of the items that they read; see placeVolatileFilters.
 	volatileFilters []joinFilter
 	// startCounter is set if a buffered item is volatile and correlated.
 	startCounter plan.ColumnID
@@ -65,6 +65,8 @@ type partialJoin struct {
 	filters []joinFilter
 	// hasFilteredStart is set if the first item has a filter of its own.
 	hasFilteredStart bool
+	// deferredFilters are the volatile filters that await the next join.
+	deferredFilters []deferredFilter
 }
 
 // planFrom returns a plan for a FROM clause, which may be nil, that applies the filters of r.
@@ -171,11 +173,6 @@ func (j *joinPlanner) listFilters(item *joinItem, outer partialJoin) []*plan.Exp
 	return conditions
 }
 
-// listVolatileFilters is listFilters for volatileFilters.
-func (j *joinPlanner) listVolatileFilters(item *joinItem, outerOutputs plan.ColumnSet) []*plan.Expr {
-	return j.listFilters(item, partialJoin{outputs: outerOutputs, filters: j.volatileFilters})
-}
-
 // chooseOrder tries the most promising items first, extends each order greedily, and returns the cheapest plan.
 func (j *joinPlanner) chooseOrder() path {
 	var starts []partialJoin
@@ -190,10 +187,7 @@ func (j *joinPlanner) chooseOrder() path {
 	if deferring, _ := plan.Partition(starts, j.defersTarget); len(deferring) > 0 {
 		starts = deferring
 	}
-	// An inner item repeats its volatile filter for each outer row, so only a selective item may precede it.
-	if selective, _ := plan.Partition(starts, j.isSelective); len(selective) > 0 && len(j.volatileFilters) > 0 {
-		starts = selective
-	}
+	starts = j.dropRepeatingStarts(starts)
 	getCost := func(candidate partialJoin) float64 {
 		return candidate.estimateCost(j.request, j.request.getStartCount())
 	}
@@ -232,8 +226,9 @@ func (j *joinPlanner) start(item *joinItem) partialJoin {
 	// A subquery that runs for each row stays above the scan, where its lookups can be batched.
 	var subqueries []*plan.Expr
 	subqueries, r.filters = plan.Partition(r.filters, func(filter *plan.Expr) bool { return hasSubqueryReading(filter, item.outputs) })
+	first := partialJoin{outputs: item.outputs, remaining: remaining, filters: j.filters, hasFilteredStart: len(r.filters)+len(subqueries) > 0}
 	volatile := j.listVolatileFilters(item, nil)
-	if item.source.Kind != plan.SourceTable && len(subqueries) == 0 {
+	if len(volatile) > 0 && item.source.Kind != plan.SourceTable && len(subqueries) == 0 && !j.precedesInnerJoin(first) {
 		// The source may contain a join.
 		r.filters, volatile = append(r.filters, volatile...), nil
 	}
@@ -246,8 +241,8 @@ func (j *joinPlanner) start(item *joinItem) partialJoin {
 	}
 	result.isOrdered = result.isOrdered && providesOrder
 	result.addFilters(subqueries)
-	result.addFilters(volatile)
-	return partialJoin{result, item.outputs, remaining, j.filters, len(r.filters)+len(subqueries)+len(volatile) > 0}
+	first.path = result
+	return j.placeVolatileFilters(first, volatile)
 }
 
 func (j *joinPlanner) listOtherItems(item *joinItem) (others []*joinItem, outputs plan.ColumnSet) {
@@ -261,6 +256,7 @@ func (j *joinPlanner) listOtherItems(item *joinItem) (others []*joinItem, output
 // extend joins the next item: a connected inner one before an outer or lateral one, then deferredTarget, and a cross join last.
 func (j *joinPlanner) extend(outer partialJoin) partialJoin {
 	var best partialJoin
+	var bestItem *joinItem
 	bestRank, bestCost := 0, 0.0
 	for i, item := range outer.remaining {
 		if !item.required.IsSubsetOf(outer.outputs) {
@@ -273,11 +269,11 @@ func (j *joinPlanner) extend(outer partialJoin) partialJoin {
 		joined := j.join(outer, item)
 		cost := joined.estimateCost(request{}, j.request.getStartCount()) + joined.rowCount
 		if best.node == nil || rank < bestRank || cost < bestCost {
-			remaining := slices.Delete(slices.Clone(outer.remaining), i, i+1)
-			best, bestRank, bestCost = partialJoin{joined, outer.outputs.Union(item.outputs), remaining, outer.filters, outer.hasFilteredStart}, rank, cost
+			best, bestItem, bestRank, bestCost = outer, item, rank, cost
+			best.path, best.outputs, best.remaining = joined, outer.outputs.Union(item.outputs), slices.Delete(slices.Clone(outer.remaining), i, i+1)
 		}
 	}
-	return best
+	return j.placeVolatileFilters(best, j.listVolatileFilters(bestItem, outer.outputs))
 }
 
 func (j *joinPlanner) rankItem(item *joinItem, outer partialJoin) int {
@@ -336,7 +332,6 @@ func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 		result = j.tryRightHash(outer, item, filters, result, readsWholeTable)
 	}
 	result.addFilters(laterFilters)
-	result.addFilters(j.listVolatileFilters(item, outer.outputs))
 	return result
 }
 
@@ -408,7 +403,7 @@ func (j *joinPlanner) followsForeignKey(node plan.Node) bool {
 // tryRightHash returns the join that buffers the outer rows instead of a whole table, if that is cheaper than current.
 func (j *joinPlanner) tryRightHash(outer partialJoin, item *joinItem, filters []*plan.Expr, current path, readsWholeTable bool) path {
 	kind, isSupported := map[plan.JoinKind]plan.JoinKind{plan.JoinInner: plan.JoinInner, plan.JoinLeft: plan.JoinRight}[item.kind]
-	if !isSupported || item.source.Kind != plan.SourceTable || item.source.Table.Primary == nil ||
+	if !isSupported || item.source.Kind != plan.SourceTable || item.source.Table.Primary == nil || len(outer.deferredFilters) > 0 ||
 		j.HasStatefulCalls && plan.GetPlanVolatility(outer.node) == builtins.Volatile {
 		return current
 	}

@@ -81,6 +81,10 @@ func (p *planner) planOptionalFilter(source *plan.Source, filter *plan.Expr, res
 	if len(conditions) != 1 || len(switches) == 0 || filter.ContainsKind(plan.ExprSubquery) {
 		return path{}
 	}
+	isDisabled := plan.NewBoolean(plan.ExprOr, switches...)
+	if p.ChangesStableValues && isDisabled.GetVolatility() != builtins.Immutable {
+		return path{}
+	}
 	narrowed := rest
 	narrowed.filters = slices.Concat(normalizeConditions(conditions), rest.filters)
 	p.countAttempt(narrowed)
@@ -88,7 +92,7 @@ func (p *planner) planOptionalFilter(source *plan.Source, filter *plan.Expr, res
 	if filtered.estimateCost(rest, 1) > current.estimateCost(rest, 1)/2 {
 		return path{}
 	}
-	result, isDisabled := p.planTable(source, rest), plan.NewBoolean(plan.ExprOr, switches...)
+	result := p.planTable(source, rest)
 	result.addOneTimeFilters([]*plan.Expr{isDisabled})
 	if !filtered.isOrdered && result.isOrdered {
 		filtered.node, filtered.isOrdered = &plan.Sort{Input: filtered.node, Keys: rest.order}, true

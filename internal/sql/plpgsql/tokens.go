@@ -134,17 +134,7 @@ func (p *bodyParser) parseIdentifier() string {
 	if !isIdentifier(p.token) {
 		p.failNear("syntax error")
 	}
-	text := p.advance().Text
-	if text[0] == '"' {
-		return strings.ReplaceAll(text[1:len(text)-1], `""`, `"`)
-	}
-	// PostgreSQL folds only ASCII letters.
-	return strings.Map(func(character rune) rune {
-		if 'A' <= character && character <= 'Z' {
-			return character + 'a' - 'A'
-		}
-		return character
-	}, text)
+	return p.advance().GetIdentifier()
 }
 
 func (p *bodyParser) parseDottedName() []string {

@@ -134,6 +134,19 @@ func (v *Values) WithCustomNamesOf(other *Values) *Values {
 	return &updated
 }
 
+// HasBuiltinValuesOf reports whether v differs from other at most in custom parameters.
+func (v *Values) HasBuiltinValuesOf(other *Values) bool {
+	for _, assigned := range []map[string]string{v.assigned, other.assigned} {
+		for name := range assigned {
+			text, _ := v.Get(name)
+			if otherText, _ := other.Get(name); text != otherText && definitionsByName[name] != nil {
+				return false
+			}
+		}
+	}
+	return true
+}
+
 // GetMemorySize estimates the heap bytes of the assignments.
 func (v *Values) GetMemorySize() int {
 	const mapEntrySize, pathItemSize = 48, 16
