@@ -220,12 +220,13 @@ func (w *clusterWrite) abort() {
 	}
 }
 
+// deleteUnfinishedUploads omits the target of a copy, whose running uploads have the names of old objects.
 func (c *ClusterStore) deleteUnfinishedUploads(ctx context.Context, prefix string, isAbandoned func(key string) bool) error {
 	stores, err := c.openWrittenStores(ctx, c.getEffectiveSetting())
-	for _, store := range stores {
-		err = errors.Join(err, store.deleteUnfinishedUploads(ctx, prefix, isAbandoned))
+	if err != nil {
+		return err
 	}
-	return err
+	return stores[len(stores)-1].deleteUnfinishedUploads(ctx, prefix, isAbandoned)
 }
 
 // hasMatchingStore includes the former stores, whose last requests soon cease to be recent.

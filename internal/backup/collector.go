@@ -358,15 +358,19 @@ func isMostlyNeeded(extents []*examinedExtent) bool {
 
 func (c *Collector) copyNeededExtents(ctx context.Context, byObject map[message.ObjectID][]*examinedExtent) error {
 	var sources [][]*examinedExtent
+	var size int64
 	for _, extents := range byObject {
 		if needed := slices.DeleteFunc(extents, func(extent *examinedExtent) bool { return !extent.isNeeded }); len(needed) > 0 {
 			sources = append(sources, needed)
+			for _, extent := range needed {
+				size += extent.Size
+			}
 		}
 	}
 	if len(sources) == 0 {
 		return nil
 	}
-	archive, err := c.config.startArchive(ctx, sources[0][0].database.name)
+	archive, err := c.config.startArchive(withExpectedSize(ctx, size), sources[0][0].database.name)
 	if err != nil {
 		return err
 	}

@@ -259,3 +259,26 @@ func TestDuplicatedExportEnds(t *testing.T) {
 		})
 	}
 }
+
+func TestFormerLeaderLeavesAYoungExportToItsSuccessorOnce(t *testing.T) {
+	t.Parallel()
+	database, link, releaseLink := newSlowFixture(t)
+	uploader := database.uploader.Load()
+	database.uploadRate.Store(2 * excessSize)
+	database.commitRows(makeRows(8, 0, 1, makeRandomValue(excessSize)))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	database.isDeposed.Store(true)
+	for _, expected := range []error{errDuplicatedExport, nil} {
+		outcomes, blockedCount := make(chan error, 1), link.blockedCount.Load()
+		go func() {
+			outcomes <- uploader.exportUnlessDuplicated(ctx, uploader.config.newExport("app", *uploader.storeIDs.Load(), false))
+		}()
+		database.waitUntil("the upload has started", func(Statistics) bool { return link.blockedCount.Load() > blockedCount })
+		database.timeOffset.Add(int64(2 * handoverDelay))
+		if expected == nil {
+			time.AfterFunc(3*duplicateCheckInterval, releaseLink)
+		}
+		require.ErrorIs(t, <-outcomes, expected)
+	}
+}

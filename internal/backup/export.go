@@ -306,6 +306,7 @@ func (e *export) findReplacedImage(ctx context.Context, image message.Extent) (r
 
 func (e *export) startExtent(extent message.Extent, hasHeader bool) *extentWriter {
 	started := &extentWriter{config: e.config, entry: entry{database: e.database, storeID: slices.Max(e.storeIDs), Extent: extent}, isSmall: e.isSmall}
+	started.databaseSize = e.page.Usage.StorageBytes
 	if hasHeader {
 		started.entry.header = message.AppendHeader(nil, e.page.Header)
 	}
@@ -337,11 +338,15 @@ func (e *export) writeImage(ctx context.Context, extent message.Extent, incarnat
 			return err
 		}
 	}
-	state := e.log.ReadState(ctx, incarnation, version, drops)
-	if e.isPaced {
-		state = paceState(ctx, state)
+	switch state := e.log.ReadState(ctx, incarnation, version, drops); {
+	case e.isPaced:
+		err = writer.addState(ctx, paceState(ctx, state))
+	case e.page.Usage.StorageBytes > maxSmallDatabaseSize && incarnation == e.page.Header.Incarnation:
+		err = e.writeIdleSegments(ctx, writer, version)
+	default:
+		err = writer.addState(ctx, state)
 	}
-	if err := writer.addState(ctx, state); err != nil {
+	if err != nil {
 		return err
 	}
 	return writer.finish(ctx)

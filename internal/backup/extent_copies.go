@@ -123,19 +123,23 @@ func (s *Store) listCandidateObjects(ctx context.Context, missing []message.Exte
 }
 
 // relocateChain returns chain with a copy in place of each extent whose object is missing. It returns nil if the store lacks such a copy.
-func (s *Store) relocateChain(ctx context.Context, database databaseKey, chain []message.Extent) ([]message.Extent, error) {
-	missing, err := s.findMissingExtents(ctx, chain)
+func (c *Config) relocateChain(ctx context.Context, database databaseKey, chain []message.Extent) ([]message.Extent, error) {
+	missing, err := c.Store.findMissingExtents(ctx, chain)
 	if err != nil || len(missing) == 0 {
 		return nil, err
 	}
-	objects, err := s.listCandidateObjects(ctx, missing)
+	objects, err := c.Store.listCandidateObjects(ctx, missing)
+	if err != nil {
+		return nil, err
+	}
+	importNonce, err := c.loadImportNonce(ctx, database.name, missing)
 	if err != nil {
 		return nil, err
 	}
 	originals, copies := newOriginalExtents(missing), map[message.Extent]message.Extent{}
 	for batch := range slices.Chunk(objects, directoryReaderCount) {
-		if _, err := s.visitEntries(ctx, batch, func(listed entry) {
-			if original, isFound := originals.findOriginal(listed, 0); isFound && listed.database == database {
+		if _, err := c.Store.visitEntries(ctx, batch, func(listed entry) {
+			if original, isFound := originals.findOriginal(listed, importNonce); isFound && listed.database == database {
 				copies[original] = listed.Extent
 			}
 		}); err != nil {

@@ -32,6 +32,8 @@ type extentWriter struct {
 	spool io.Writer
 	// isSmall limits the extent to maxSmallExportSize.
 	isSmall bool
+	// databaseSize is the expected size of an archive.
+	databaseSize int64
 }
 
 func (w *extentWriter) addChange(ctx context.Context, change *message.Change) error {
@@ -84,7 +86,7 @@ func (w *extentWriter) endBlock(ctx context.Context) (err error) {
 }
 
 func (w *extentWriter) startArchive(ctx context.Context) (err error) {
-	if w.archive, err = w.config.startArchive(ctx, w.entry.database.name); err != nil || w.base == nil || w.base.archive != nil {
+	if w.archive, err = w.config.startArchive(withExpectedSize(ctx, w.databaseSize), w.entry.database.name); err != nil || w.base == nil || w.base.archive != nil {
 		return err
 	}
 	_, err = w.archive.Write(w.base.data)

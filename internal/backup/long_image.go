@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// segmentDuration is how long an image that closes a gap reads one version, which lasts for at least 10 minutes.
+	// segmentDuration is how long a large image reads one version, which lasts for at least 10 minutes.
 	segmentDuration = 2 * time.Minute
 	// minSpoolLimit is the least bound on the temporary file of a long image. The database's size raises it.
 	minSpoolLimit = 1 << 30
@@ -42,6 +42,40 @@ func (e *export) writeGapImage(ctx context.Context, extent message.Extent) error
 		return err
 	}
 	return image.finish(ctx)
+}
+
+// writeIdleSegments adds the state at version. While the database has no change, it moves to newer versions with the same state,
+// because the writes of its neighbors make version expire too.
+func (e *export) writeIdleSegments(ctx context.Context, image *extentWriter, version kv.Version) error {
+	resumeKey, err := e.writeSegment(ctx, image, nil, version)
+	for isIdle := true; err == nil && resumeKey != nil; {
+		if isIdle {
+			if version, isIdle = e.renewIdleVersion(ctx, version); isIdle {
+				// The chain omits those empty changes, which may have expired by the next export.
+				e.advance.ResolvedVersion = max(e.advance.ResolvedVersion, version)
+			}
+		}
+		resumeKey, err = e.writeSegment(ctx, image, resumeKey, version)
+	}
+	return err
+}
+
+// renewIdleVersion logs an empty change, and returns its version if no other change follows version. Otherwise, or after a
+// failure, it returns version.
+func (e *export) renewIdleVersion(ctx context.Context, version kv.Version) (_ kv.Version, isRenewed bool) {
+	renewed, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation)
+	for after := version; err == nil; {
+		page, err := e.log.ReadLoggedChanges(ctx, after)
+		if err != nil || page.ResolvedVersion <= after {
+			break
+		} else if len(page.Changes) > 0 && page.Changes[0].Version == renewed {
+			return renewed, true
+		} else if len(page.Changes) > 0 {
+			break
+		}
+		after = page.ResolvedVersion
+	}
+	return version, false
 }
 
 // writeSegment adds the rows from startKey on at version, for segmentDuration. It returns the next key, or nil after the last.

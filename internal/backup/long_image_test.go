@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
 // expireEpochsBefore drops the history below the epoch of version.
@@ -87,6 +88,52 @@ func TestImageOutlastsTheHistoryOfItsFirstVersion(t *testing.T) {
 			recovered, _ := database.recoverWithSnapshots("second")
 			require.True(t, maps.Equal(database.expected, exportRows(t, recovered, "app")))
 			recovered.requireSnapshots([]pastState{before, after})
+		})
+	}
+}
+
+func TestFirstImageOfAnIdleCloneOutlastsTheHistoryOfItsVersion(t *testing.T) {
+	t.Parallel()
+	for name, isIdle := range map[string]bool{"idle": true, "written": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFixture(t, idleInterval)
+			source := f.createDatabase("source")
+			f.stopUploader()
+			for number := range 48 {
+				source.commitRows(makeRows(8, number, 1, makeRandomValue(128<<10)))
+			}
+			_, _, state, err := f.ExportDatabase(t.Context(), source.name)
+			require.NoError(t, err)
+			header, err := f.ImportDatabase(t.Context(), "clone", &message.Create{Header: kv.Header{Budget: storagetest.UnlimitedBudget}}, state)
+			require.NoError(t, err)
+			clone := &testDatabase{fixture: f, name: "clone", id: header.GetCreationVersion(), expected: maps.Clone(source.expected)}
+			states := []pastState{clone.captureState(header.SchemaVersion)}
+
+			// Each segment has one page. Meanwhile a neighbor writes in a new epoch, and the epochs before the previous one expire.
+			f.config.GetWallTime = func() time.Time {
+				f.timeOffset.Add(int64(segmentDuration + time.Second))
+				return f.GetWallTime()
+			}
+			latest, segmentCount := states[0], 0
+			uploader := clone.uploadWithSender(pausingSender{f.Cluster, message.TypeRead, func() {
+				segmentCount++
+				if isIdle {
+					// A new leader does not know which of its databases have deleted rows.
+					f.Restart()
+					f.startNextEpoch(latest.version)
+					f.expireEpochsBefore(latest.version)
+				} else if segmentCount == 2 {
+					states = append(states, clone.commitRows(makeRows(8, 47, 1, "ahead")))
+				}
+				latest = source.commitRows(makeRows(9, 0, 1, "neighbor"))
+			}})
+			require.Greater(t, segmentCount, 3)
+
+			f.config.GetWallTime = f.GetWallTime
+			f.restartNode()
+			clone.requireStates(append(states, clone.commitRows(makeRows(8, 0, 1, "after")))...)
+			require.Zero(t, uploader.gapCount.Load()+f.uploader.Load().gapCount.Load())
 		})
 	}
 }

@@ -281,13 +281,13 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 	}, nil
 }
 
-// replayChainOrCopies repeats a replay with the result of Store.relocateChain, if an object is missing before its first rows.
+// replayChainOrCopies repeats a replay with the result of Config.relocateChain, if an object is missing before its first rows.
 func (r *Reader) replayChainOrCopies(ctx context.Context, database databaseKey, chain []message.Extent, target position) kv.State {
 	return func(yield func([]kv.Pair, error) bool) {
 		store, hasRows := r.config.Store, false
 		for pairs, err := range store.replayChain(ctx, chain, target) {
 			if isMissingObject(err) && !hasRows {
-				relocated, searchError := store.relocateChain(ctx, database, chain)
+				relocated, searchError := r.config.relocateChain(ctx, database, chain)
 				if relocated != nil {
 					store.replayChain(ctx, relocated, target)(yield)
 					return

@@ -124,6 +124,21 @@ func (b *s3Bucket) writeMarker(ctx context.Context, key string) error {
 	return writeEmptyObject(ctx, b, key)
 }
 
+// S3 allows maxPartCount parts of up to maxPartSize bytes. An upload buffers three, so they are as small as its size permits.
+const minPartSize, maxPartSize, maxPartCount = 8 << 20, 5 << 30, 10_000
+
+type expectedSizeKey struct{}
+
+// withExpectedSize lets the uploads of the result reach four times size, which covers the changes during a long image.
+func withExpectedSize(ctx context.Context, size int64) context.Context {
+	return context.WithValue(ctx, expectedSizeKey{}, size)
+}
+
+func getPartSize(ctx context.Context) int {
+	expectedSize, _ := ctx.Value(expectedSizeKey{}).(int64)
+	return int(min(max(minPartSize, 4*(1+expectedSize/maxPartCount)), maxPartSize))
+}
+
 type s3Upload struct {
 	*blob.Writer
 	cancel context.CancelFunc
@@ -131,7 +146,7 @@ type s3Upload struct {
 
 func (b *s3Bucket) startUpload(ctx context.Context, key string) (upload, error) {
 	ctx, cancel := context.WithCancel(ctx)
-	writer, err := b.bucket.NewWriter(ctx, key, &blob.WriterOptions{ContentType: "application/octet-stream", MaxConcurrency: 2})
+	writer, err := b.bucket.NewWriter(ctx, key, &blob.WriterOptions{ContentType: "application/octet-stream", MaxConcurrency: 2, BufferSize: getPartSize(ctx)})
 	if err != nil {
 		cancel()
 		return nil, err

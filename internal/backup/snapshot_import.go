@@ -120,7 +120,11 @@ func (r *restoreRun) importSnapshots(ctx context.Context, database *storedDataba
 	if _, err := r.Target.Client.GetDatabase(ctx, database.key.name); !errors.Is(err, kv.ErrDatabaseNotFound) {
 		return nil, cmp.Or(err, kv.ErrDatabaseExists)
 	}
-	archive, err := r.startImportArchive(ctx, database.key.name)
+	var size int64
+	for _, snapshot := range database.snapshots {
+		size += snapshot.measureExtents()
+	}
+	archive, err := r.startImportArchive(withExpectedSize(ctx, size), database.key.name)
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"maps"
 	"os"
 	"path/filepath"
 	"sync"
@@ -31,7 +32,7 @@ func (d *testDatabase) restoreWithPause(target *fixture, pause func()) (*testDat
 	report, err := ClusterRestore{Source: d.config.Store, Target: config}.Run(d.t.Context())
 	require.NoError(d.t, err)
 	require.Empty(d.t, report.Failures)
-	return &testDatabase{fixture: target, name: d.name, id: d.id}, report
+	return &testDatabase{fixture: target, name: d.name, id: d.id, expected: maps.Clone(d.expected)}, report
 }
 
 func TestRestoreThatOutlastsTheWindowKeepsOrReportsItsSnapshots(t *testing.T) {
@@ -70,4 +71,31 @@ func TestRestoreThroughAnAliasFollowsAChangeOfTheStore(t *testing.T) {
 
 	_, err = NewClusterStore(Config{}, "first", target.source).MakeAliasedStore(ctx, alias)
 	require.ErrorIs(t, err, errNoEpochMarker)
+}
+
+func TestMovedStoreKeepsAnImportedSnapshotThatWasArchivedAfterTheCopy(t *testing.T) {
+	t.Parallel()
+	source, snapshot := createSnapshotSource(t)
+	// The extent that follows the first snapshot stays with it.
+	for _, size := range []int{1, 16 << 10} {
+		source.commitRows(makeRows(9, 0, 1, makeRandomValue(size)))
+		source.requestSnapshot()
+	}
+	source.waitUntilUploaded()
+	target, other := newSettingFixture(t)
+	restored, _ := source.restoreWithPause(target.fixture, func() {})
+	_, snapshots, err := target.ListSnapshots(t.Context(), source.name)
+	require.NoError(t, err)
+	for _, deleted := range snapshots[1:] {
+		require.NoError(t, target.DeleteSnapshot(t.Context(), source.name, deleted.Version))
+	}
+	copied, original := target.copyStoreDirectory(), restored.listExtents()[0]
+	target.collectAfterWindow()
+	target.collectAfterWindow()
+	require.NotEqual(t, original.Object, restored.listExtents()[0].Object)
+	target.moveToCopy(copied, other, restored)
+	for range 3 {
+		restored.requireSnapshots([]pastState{snapshot})
+		target.collectAfterWindow()
+	}
 }

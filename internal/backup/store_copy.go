@@ -101,7 +101,7 @@ func copyObject(ctx context.Context, source, target *Store, key string) error {
 	if err != nil {
 		return err
 	}
-	object, err := target.startUpload(ctx, key)
+	object, err := target.startUpload(withExpectedSize(ctx, size), key)
 	if err != nil {
 		return hideMissingObject(err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 	"github.com/baltra/baltradb/internal/tenant"
 )
@@ -166,6 +167,17 @@ func TestUploadThatOutlastsAChangeReachesTheNewStore(t *testing.T) {
 	content, err := os.ReadFile(filepath.Join(next, key))
 	require.NoError(t, err)
 	require.Equal(t, "content", string(content))
+}
+
+func TestCollectionAbortsNoUploadOfACopy(t *testing.T) {
+	t.Parallel()
+	f, _ := newSettingFixture(t)
+	target := f.openDirectory(t.TempDir())
+	require.NoError(t, f.setStore(target.location, ChangeByCopy))
+	started, err := target.startUpload(t.Context(), target.makeObjectKey(message.ObjectID{Time: 1, IsArchive: true}))
+	require.NoError(t, err)
+	f.collectGarbageAfter(0)
+	require.NoError(t, started.commit())
 }
 
 func TestMountPointGetsNoWriteAndConfirmsNothing(t *testing.T) {

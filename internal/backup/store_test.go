@@ -60,6 +60,28 @@ func TestUnansweredUploadIsRepeated(t *testing.T) {
 	require.NoError(t, object.commit())
 }
 
+func TestCopyOfALargeObjectFitsInThePartsOfAnUpload(t *testing.T) {
+	const objectSize = 79 << 30
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	var partSize atomic.Int64
+	target := openMockS3Store(t, func(_ int64, writer http.ResponseWriter, request *http.Request) {
+		if request.URL.Query().Has("uploads") {
+			_, _ = io.WriteString(writer, "<InitiateMultipartUploadResult><UploadId>1</UploadId></InitiateMultipartUploadResult>")
+		} else if request.URL.Query().Has("partNumber") {
+			size, _ := io.Copy(io.Discard, request.Body)
+			partSize.CompareAndSwap(0, size)
+			cancel()
+		}
+	})
+	source, err := OpenStore(ctx, t.TempDir())
+	require.NoError(t, err)
+	require.NoError(t, source.writeMarker(ctx, "sparse"))
+	require.NoError(t, os.Truncate(filepath.Join(source.location, "sparse"), objectSize))
+	require.Error(t, copyObject(ctx, source, target, "sparse"))
+	require.Greater(t, partSize.Load()*maxPartCount, int64(objectSize))
+}
+
 func TestStalledResponseIsContinued(t *testing.T) {
 	content := []byte(makeRandomValue(1000))
 	store := openMockS3Store(t, func(number int64, writer http.ResponseWriter, request *http.Request) {

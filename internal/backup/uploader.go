@@ -85,6 +85,8 @@ type Uploader struct {
 	rateProbeRequests chan struct{}
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
 	searchMutex sync.Mutex
+	// handedOverCursors holds, by home key, the cursor of the last export that this node has left to a later leader.
+	handedOverCursors sync.Map
 
 	uploadedBytes, objectCount, failureCount, gapCount atomic.Int64
 	failureLog                                         rate.Sometimes

@@ -12,4 +12,5 @@ An imported extent must have the nonce of the database's snapshots. A collection
 
 **Cost.** Until that collection, each restore of the snapshot lists the objects and reads the directories of some.
 
-**Tests.** `TestMovedStoreKeepsASnapshotThatWasArchivedAfterTheCopy`, `TestMoveDuringACollectionKeepsTheOriginalObjects`, test/bugs/backup/moved_store_loses_archived_snapshot.
+**Tests.** `TestMovedStoreKeepsASnapshotThatWasArchivedAfterTheCopy`, `TestMovedStoreKeepsAnImportedSnapshotThatWasArchivedAfterTheCopy`, `TestMoveDuringACollectionKeepsTheOriginalObjects`,
+test/bugs/backup/moved_store_loses_archived_snapshot.

@@ -5,8 +5,12 @@
 **How it shows.** An idle clone of 100 MB on a link of 100 kB/s has no backup after 1.4 times its transfer time, and `backup restore` omits it with exit status 0. That was one run at
 `063643c6`, without its control.
 
-**Cause.** Unknown. The case is the test of [an earlier fix](base-image-outlasts-its-version.md), whose Go tests still pass. CI omits it, since it takes 24 minutes.
+**Cause.** The load of the clone moved its range's leadership seconds after the start of the image. Both nodes then uploaded it over one link, which took twice the time. Three of three runs had two uploads in the store.
+A new leader also assumes that each of its databases has deleted rows, so the version of an idle database expires with the writes of its neighbors. The image then started again, as that of a gap.
 
-**Open.** No fix has been tried.
+**Fix.** A former leader stops its export 20 s after the move, if it had started less than 20 s before. It does so once per cursor, so that repeated moves cannot starve the upload.
+The large image of an idle database logs an empty change every 2 minutes, and continues at that version if no other change precedes it. The chain omits those changes.
 
-**Test.** The expected failure test/bugs/operations/large_image_never_uploads.
+**Cost.** Up to 40 s of an upload are wasted. A later move still causes two uploads, of which the first to finish counts, and each ends the other's renewals of the version.
+
+**Tests.** `TestFormerLeaderLeavesAYoungExportToItsSuccessorOnce`, `TestFirstImageOfAnIdleCloneOutlastsTheHistoryOfItsVersion`, test/bugs/operations/large_image_never_uploads.

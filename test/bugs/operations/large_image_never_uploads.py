@@ -1,4 +1,4 @@
-"""A base image whose upload takes over 15 minutes is started again forever, so the database never gets a backup. Takes 24 minutes.
+"""The first base image of an idle clone is uploaded once, also if that takes over 15 minutes. Takes 24 minutes.
 
 A clone of 100 MB on a link of 100 kB/s stands for one of 10 GB at 10 MB/s. CONTROL=1 clones 30 MB on the same link.
 """
