@@ -329,6 +329,7 @@ func TestChangesOfAccessAreAcknowledgedAfterTheirUpload(t *testing.T) {
 	listAccessFields := func(header kv.Header) []any {
 		return []any{string(header.Verifier), string(header.ReadOnlyVerifier), string(header.OperatorVerifier), header.IsSuspended, header.IsDeleteProtected}
 	}
+	require.NoError(t, createOperatorLogin())
 	changes := []func() error{
 		updateSettings(tenant.Settings{Password: new("replaced")}),
 		updateSettings(tenant.Settings{ReadOnlyPassword: new("read-only")}),
@@ -348,7 +349,7 @@ func TestChangesOfAccessAreAcknowledgedAfterTheirUpload(t *testing.T) {
 	}
 
 	f.disconnectStore()
-	require.NoError(t, updateSettings(tenant.Settings{RUPerSecond: new(int64(77))})())
+	require.NoError(t, updateSettings(tenant.Settings{RUPerSecond: new(int64(77)), IsSuspended: new(false), IsDeleteProtected: new(false)})())
 	require.NoError(t, createOperatorLogin(), "a first login revokes nothing")
 	for index, change := range changes {
 		require.ErrorIs(t, change(), kv.ErrHistoryUnavailable, "change %d", index)

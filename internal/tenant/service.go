@@ -107,10 +107,15 @@ func (s *Service) UpdateDatabase(ctx context.Context, name string, settings Sett
 		return kv.Header{}, err
 	}
 	header, err := s.cluster.UpdateDatabase(ctx, name, update)
-	if err == nil && (settings.Password != nil || settings.ReadOnlyPassword != nil || settings.IsSuspended != nil || settings.IsDeleteProtected != nil) {
+	if err == nil && settings.revokesAccess() {
 		err = s.flushAccessChange(ctx, name, header)
 	}
 	return header, err
+}
+
+// revokesAccess excludes the end of a suspension or of a protection. Its loss is safe, and an operator needs it while the backup store is lost.
+func (s Settings) revokesAccess() bool {
+	return s.Password != nil || s.ReadOnlyPassword != nil || getOrDefault(s.IsSuspended, false) || getOrDefault(s.IsDeleteProtected, false)
 }
 
 // flushAccessChange precedes the acknowledgment of a change of access, which a forced recovery or a restore of the fleet must not undo.
@@ -141,12 +146,12 @@ func (s *Service) CreateOperatorLogin(ctx context.Context, name string) (passwor
 	if err != nil {
 		return "", err
 	}
-	err = s.setOperatorVerifier(ctx, name, verifier)
 	// A first login revokes nothing, and an operator needs it to dump a database whose backup store is lost.
-	if errors.Is(err, kv.ErrHistoryUnavailable) && len(former.Header.OperatorVerifier) == 0 {
-		err = nil
+	if len(former.Header.OperatorVerifier) == 0 {
+		_, err = s.cluster.UpdateDatabase(ctx, name, kv.DatabaseUpdate{OperatorVerifier: &verifier})
+		return password, err
 	}
-	return password, err
+	return password, s.setOperatorVerifier(ctx, name, verifier)
 }
 
 // DeleteOperatorLogin deletes a database's operator login, if it has one.

@@ -7,7 +7,10 @@
 **Cause.** A change of the header was acknowledged like a commit, before its upload. A restore of the fleet could undo it likewise.
 
 **Fix.** A request that sets a password, the read-only password, the suspension, the delete protection or the operator login waits until the store has the change, as a snapshot does.
-If the store is unavailable, the change takes effect and the request gets 503. A first operator login is returned even then, because it revokes nothing and is the way to dump a suspended database.
+If the store is unavailable, the change takes effect and the request gets 503.
+
+**A failed attempt.** The end of a suspension waited too, which failed the steps after a recovery without a writable store (test/bugs/backup/timestamp_in_gap_returns_discarded_commits).
+It revokes nothing, so it does not wait. Nor do the end of a protection and a first operator login.
 
 **Not changed.** Budgets do not wait, so that they can be raised during an outage of the store. `ALTER ROLE` and `REVOKE` are commits of SQL, and are lost as others are.
 
