@@ -59,6 +59,35 @@ func TestRestoreNeverRevertsARolePassword(t *testing.T) {
 	}
 }
 
+// Before each commit request of the restore, a TRUNCATE commits unless a lock delays it.
+func TestRestoreSucceedsBesideContinuousDDL(t *testing.T) {
+	node := sqltest.StartNode(t)
+	owner := sqltest.Connect(t, node.CreateDatabase("app"))
+	owner.Run(protectedSchema + "; SET lock_timeout = '50ms'")
+	sender := &matchCountingSender{Sender: node.Cluster, isMatch: func(request []byte) bool {
+		return message.Type(request[0]) == message.TypeRestore && owner.TryRun("TRUNCATE note") == ""
+	}}
+	service := tenant.NewService(node.Cluster.NewClient(kvclient.Config{Sender: sender}), tenant.Options{History: currentStateHistory{cluster: node.Cluster}})
+	_, err := service.RestoreDatabase(t.Context(), "app", tenant.RestorePoint{Timestamp: new(time.Now())})
+	require.NoError(t, err)
+	require.Positive(t, sender.matchCount.Load())
+	sqltest.Connect(t, node.GetURL("app")).Run("TRUNCATE note")
+}
+
+func TestRestoreDoesNotWaitForUncommittedDDL(t *testing.T) {
+	node := sqltest.StartNode(t)
+	owner := sqltest.Connect(t, node.CreateDatabase("app"))
+	owner.Run(protectedSchema + "; SET idle_in_transaction_session_timeout = 0")
+	runStatements := sync.OnceValue(func() string { return owner.TryRun("TRUNCATE note") + owner.TryRun("BEGIN; DROP TABLE note") })
+	sender := &matchCountingSender{Sender: node.Cluster, isMatch: func(request []byte) bool {
+		return message.Type(request[0]) == message.TypeRestore && runStatements() == ""
+	}}
+	service := tenant.NewService(node.Cluster.NewClient(kvclient.Config{Sender: sender}), tenant.Options{History: currentStateHistory{cluster: node.Cluster}})
+	_, err := service.RestoreDatabase(t.Context(), "app", tenant.RestorePoint{Timestamp: new(time.Now())})
+	require.NoError(t, err)
+	require.Greater(t, sender.matchCount.Load(), int64(1))
+}
+
 func TestCloneCannotShadowARoleOfItsSource(t *testing.T) {
 	node := sqltest.StartNode(t)
 	sqltest.Connect(t, node.CreateDatabase("app")).Run(protectedSchema + `; CREATE ROLE "staging.operator"`)

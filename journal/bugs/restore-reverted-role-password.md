@@ -7,7 +7,7 @@
 **Cause.** The restore copied the current verifiers, and compared them again after its last row. That comparison and the commit were separate requests.
 
 **Fix.** A password change advances the schema version, and the restore commits only at the version of its last comparison. After other DDL it compares
-again, up to 100 times. Storage cannot compare the verifiers itself, because they may be in another range than the header.
+again under the schema lock, up to 100 times.
 [Other restores](restores-lack-rule-for-role-passwords.md) now share this rule.
 
 **Test.** `TestRestoreNeverRevertsARolePassword` in internal/sql.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -94,7 +95,14 @@ func RestoreDatabase(ctx context.Context, cluster kv.Cluster, name string, repla
 	if err != nil {
 		return kv.Snapshot{}, err
 	}
+	lock, attemptCount := schemaLock{cluster: cluster, name: name}, 0
+	defer lock.release()
 	return cluster.RestoreDatabaseIf(ctx, name, replaced, ReplaceInState(state, slices.Clone(copied)), func() (kv.Version, error) {
+		// The timeout grows until it covers a queue of DDL. The attempts without the lock pass a holder that does not commit.
+		if attemptCount > 0 {
+			lock.tryAcquire(ctx, time.Duration(attemptCount)*lockTimeoutIncrement)
+		}
+		attemptCount++
 		current, schemaVersion, err := listCurrent(ctx, cluster, name)
 		if err != nil || !slices.EqualFunc(copied, current, func(a, b kv.Pair) bool { return bytes.Equal(a.Key, b.Key) && bytes.Equal(a.Value, b.Value) }) {
 			return 0, cmp.Or(err, fmt.Errorf("%w: the password of a role changed during the restore", kv.ErrLoadAborted))
