@@ -117,11 +117,7 @@ func (c *backupContent) visitDatabases(ctx context.Context, span keys.Span, visi
 	if err != nil || len(scannedSpans)+len(isScanned) == 0 {
 		return err
 	}
-	source, err := c.startScan(ctx, span)
-	if err != nil {
-		return err
-	}
-	group, err := c.findDatabases(source, func(name string) bool { return isScanned[name] || c.isNameInSpan(name, scannedSpans...) })
+	group, err := c.findDatabasesByScan(ctx, span, func(name string) bool { return isScanned[name] || c.isNameInSpan(name, scannedSpans...) })
 	if err != nil {
 		return err
 	}
@@ -138,9 +134,8 @@ func (c *backupContent) mayPrecedeManifest(database *storedDatabase) bool {
 	return err != nil
 }
 
-// startScan returns the directories of all objects, and the manifest of span.
-func (c *backupContent) startScan(ctx context.Context, span keys.Span) (inventorySource, error) {
-	objects, err := c.store.listAllObjects(ctx)
+// makeScanSource returns the directories of objects, and the manifest of span.
+func (c *backupContent) makeScanSource(ctx context.Context, span keys.Span, objects []storedObject) inventorySource {
 	return func(visit func(*inventory)) (err error) {
 		c.corruptions, err = c.store.visitEntries(ctx, objects, func(listed entry) {
 			if listed.requiresManifest && c.manifest.LogCount == 0 {
@@ -156,7 +151,7 @@ func (c *backupContent) startScan(ctx context.Context, span keys.Span) (inventor
 			visit(decoded)
 			return nil
 		})
-	}, err
+	}
 }
 
 // findDatabases returns those of source whose name is selected.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"maps"
+	"path"
 	"strings"
 	"sync"
 	"testing"
@@ -85,6 +86,61 @@ func TestRestoreSucceedsAfterAConcurrentLeaderChange(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.Failures)
 	require.Contains(t, states, exportRows(t, target, "app"))
+}
+
+func TestTimestampRestoreKeepsRolePasswordsAfterAConcurrentLeaderChange(t *testing.T) {
+	t.Parallel()
+	database := newFixture(t, fastInterval).createDatabase("app")
+	expected := rows{makePasswordKey(0): "verifier"}
+	earlier := database.commitRows(expected)
+	// The first listing has the chain of the target, and its next extent.
+	database.waitUntilUploaded()
+	database.commitRows(makeRows(9, 0, 1, "later"))
+	store, target := database.openSkewedStore(new([]rows)), storagetest.NewCluster(t)
+	report, err := ClusterRestore{Source: store, Target: Config{Client: target.Client}, Time: earlier.time}.Run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, report.LostRolePasswords)
+	require.Equal(t, expected, exportRows(t, target, "app"))
+}
+
+// lateObjectBucket omits each key of isLate from the first listing that has it.
+type lateObjectBucket struct {
+	bucket
+	isLate *sync.Map
+}
+
+func (b lateObjectBucket) visitKeys(ctx context.Context, prefix string, isShallow bool, visit func(listedKey) error) error {
+	return b.bucket.visitKeys(ctx, prefix, isShallow, func(listed listedKey) error {
+		if _, isOmitted := b.isLate.LoadAndDelete(path.Base(listed.name)); isOmitted {
+			return nil
+		}
+		return visit(listed)
+	})
+}
+
+func TestScanListsAgainForAMissingPredecessor(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	database := f.createDatabase("app")
+	expected := rows{makePasswordKey(0): "verifier"}
+	earlier := database.commitRows(expected)
+	for number := range 3 {
+		f.waitUntilUploaded()
+		database.commitRows(makeRows(8, number, 1, "row"))
+	}
+	f.waitUntilUploaded()
+	f.stopUploader()
+	extents, isLate := database.listExtents(), new(sync.Map)
+	isLate.Store(formatObjectName(extents[len(extents)-2].Object), true)
+	for key := range f.listObjects("/manifest") {
+		f.hideObjects(key)
+	}
+	store, target := f.config.Store.SelectCluster(f.config.Store.clusterID), storagetest.NewCluster(t)
+	store.bucket = lateObjectBucket{bucket: store.bucket, isLate: isLate}
+	report, err := ClusterRestore{Source: store, Target: Config{Client: target.Client}, Time: earlier.time}.Run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, report.LostRolePasswords)
+	require.Equal(t, expected, exportRows(t, target, "app"))
 }
 
 func TestVerificationReportsAnExtentThatNoListingHas(t *testing.T) {

@@ -15,4 +15,8 @@ A listing that misses a length marker and its replacement twice would also be a 
 **Fix.** `findDatabasesInSlice`, which verification and restores share, lists the manifest again if a latest state has no chain. A predecessor is durable before its successor is exported, so that listing has it.
 Only extents up to the first listing's last version are taken. Repeating the whole check would not do, because the second listing has the same skew in its later extents.
 
+The first version did so only if the latest state was the target. An independent tester (a model) showed that `--timestamp` then reported `lost role passwords` for an intact store,
+because it takes them from the latest state. The second listing now applies to every target. A scan lists its shards at different times too, so `findDatabasesByScan` does the same.
+
 **Tests.** `TestVerificationReportsNoDefectAfterAConcurrentLeaderChange` and `TestRestoreSucceedsAfterAConcurrentLeaderChange` fail without the fix. `TestVerificationReportsAnExtentThatNoListingHas` shows that a loss is still reported.
+`TestTimestampRestoreKeepsRolePasswordsAfterAConcurrentLeaderChange`, `TestScanListsAgainForAMissingPredecessor` and test/bugs/backup/timestamp_restore_drops_passwords_after_leader_change cover `--timestamp`.
