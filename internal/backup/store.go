@@ -12,14 +12,17 @@ import (
 	"io"
 	"io/fs"
 	"math/rand/v2"
+	"net/http"
 	"path/filepath"
 	"strings"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"gocloud.dev/gcerrors"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/network"
@@ -201,6 +204,7 @@ func writeEmptyObject(ctx context.Context, target bucket, key string) error {
 func generateNonce() uint32 { return rand.Uint32() | 1<<31 }
 
 // rangeReader reads a part of an object. It continues with another request after one that has failed with some progress.
+// It returns codec.ErrMalformed if the object ends before that part does.
 type rangeReader struct {
 	ctx         context.Context
 	source      bucket
@@ -220,17 +224,26 @@ func (r *rangeReader) Read(buffer []byte) (count int, err error) {
 		return 0, io.EOF
 	} else if r.response == nil {
 		response, err := r.source.openRange(r.ctx, r.key, r.offset, r.end-r.offset)
-		if err != nil {
+		if httpError := new(awshttp.ResponseError); errors.As(err, &httpError) && httpError.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
+			return 0, r.newTruncationError()
+		} else if err != nil {
 			return 0, err
 		}
 		r.response, r.responseOffset = response, r.offset
 	}
 	count, err = r.response.Read(buffer)
-	if r.offset += int64(count); err != nil && !errors.Is(err, io.EOF) && r.offset > r.responseOffset {
+	if r.offset += int64(count); err != nil && r.offset > r.responseOffset {
 		r.close()
 		return count, nil
+	} else if errors.Is(err, io.EOF) {
+		// A broken connection gives io.ErrUnexpectedEOF instead.
+		return 0, r.newTruncationError()
 	}
 	return count, err
+}
+
+func (r *rangeReader) newTruncationError() error {
+	return fmt.Errorf("%w: object size is at most %d bytes, expected at least %d", codec.ErrMalformed, r.offset, r.end)
 }
 
 func (r *rangeReader) close() {

@@ -1,12 +1,13 @@
-# A truncated object of a snapshot fails the restore
+# A truncated object did not count as damage
 
-**Found by** an independent tester (a model).
+**Found by** two independent testers (models).
 
-**How it shows.** A truncated object that only an old snapshot needs makes `backup restore` omit the whole database, although `backup verify` exits with 0.
+**How it showed.** A truncated object that only an old snapshot needed made `backup restore` omit the whole database, although `backup verify` exited with 0.
+Once `--timestamp` read the [latest role passwords](restores-lack-rule-for-role-passwords.md), so did one with only later changes. No release has that second failure.
 
-**Cause,** as read in the code. `Store.readKeyRange` in `internal/backup/store.go` returns `io.EOF` or `io.ErrUnexpectedEOF` for a short object. `isDamagedObject` in `verification.go`
-accepts neither, so `restoreRun.importSnapshots` in `snapshot_import.go` fails the database instead of dropping the snapshot.
+**Cause.** `rangeReader` returned `io.EOF` for a short object, or S3's status 416. Its callers take only a missing or malformed object for damage, and any other error for a failure of the store.
 
-**Open.** No fix has been tried.
+**Fix.** `rangeReader` returns `codec.ErrMalformed` if a request within the expected size gets 416, or ends regularly without a byte. A broken connection is still no damage.
+`FindLostTail` now also accepts a manifest segment that was truncated to nothing as lost.
 
-**Test.** The expected failure test/bugs/backup/truncated_snapshot_object_fails_restore.
+**Tests.** `TestTruncatedObjectIsDamaged` and `TestBrokenConnectionIsNoDamage`. In test/bugs, backup/truncated_snapshot_object_fails_restore and backup/truncated_later_object_fails_timestamp_restore.

@@ -1,15 +1,7 @@
-"""A truncated object that only an old snapshot needs makes `backup restore` omit the whole database, although `backup verify` exits with 0.
+"""Promise (docs/backup.md, Restore a lost cluster): a database whose snapshots are damaged is created without them.
 
-Promise (docs/backup.md: Restore a lost cluster): the command "restores the rest, names what it lacks"; a database whose snapshots
-are damaged is created without them (`lost snapshots`). `backup verify` prints `failed` if the latest state cannot be restored.
-
-The objects of a database's first snapshot are truncated to 0 bytes, as by an interrupted copy. The cluster repairs the latest state, and
-`backup verify` then exits with 0. After the loss of the cluster, `backup restore` fails with "EOF", and does so on each retry.
-
-Cause: Store.readKeyRange in internal/backup/store.go returns io.EOF or io.ErrUnexpectedEOF for a short object. isDamagedObject in
-verification.go accepts neither, so restoreRun.importSnapshots in snapshot_import.go fails the database instead of dropping the snapshot.
-
-CONTROL=1 overwrites the objects with zeros, and keeps their size.
+The objects of a database's first snapshot are truncated to 0 bytes, as by an interrupted copy. The cluster repairs the latest state, and is lost.
+`backup restore` must return that state. CONTROL=1 overwrites the objects with zeros, and keeps their size.
 """
 import glob
 import os
