@@ -80,6 +80,10 @@ func (u *Uploader) maintainManifest(ctx context.Context) {
 	})
 	var roundCount int
 	serveRequests(ctx, u, u.maintenance.logRounds, func(struct{}) (err error) {
+		// An idle cluster appends no segment after the finalization of its upgrade.
+		for _, writer := range []*manifest.Writer{uploadWriter, checkpointWriter} {
+			err = errors.Join(err, writer.RegisterCurrentLog(ctx, (*u.storeIDs.Load())[0]))
+		}
 		roundCount++
 		if roundCount%inspectionRoundCount == 0 {
 			err = errors.Join(err, u.inspectManifest(ctx, uploadWriter, checkpointWriter))

@@ -13,6 +13,7 @@ expiry time in the registry, which removes the logs that expire until then. A wr
 In a large cluster, most writers add an object with only their own log.
 
 A collector of 063643c6 would delete registered logs, so only cluster version 6 creates the registry. A command that does not know the version updates an existing one.
+At first only an append created it, so an idle cluster had none until its next checkpoint, as an independent tester (a model) showed. Each upload round now registers a node's current logs if that is due.
 
 | Option that was not built | Reason |
 | --- | --- |
@@ -22,11 +23,11 @@ A collector of 063643c6 would delete registered logs, so only cluster version 6 
 
 **What stays undetected**, once no node runs:
 
-- The loss of a whole log before the finalization of the upgrade.
+- The loss of a whole log before the first upload round after the finalization of the upgrade.
 - A return of the whole store to an earlier state. It equals a valid store, so no reader can tell.
 - A return of the manifest alone to an earlier state: a log is lost with every generation of the registry since its start, or its deleted marker reappears while the later
   segments and marker vanish. The remaining extents look like uploads that a crash has interrupted.
 - The loss of a log that has left the restore window, after the deletion of one that expires later. It matters only for keys that have had no checkpoint since.
   A wrong clock can put a newer log in that state.
 
-**Tests.** test/bugs/backup/lost_manifest_log_is_not_reported, `registry_test.go` and `many_writers_test.go`.
+**Tests.** test/bugs/backup/lost_manifest_log_is_not_reported, backup/log_lost_after_idle_finalization, `registry_test.go` and `many_writers_test.go`.

@@ -72,3 +72,18 @@ func TestRegistryStartsWithItsClusterVersion(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, registered.lengths, 2)
 }
+
+func TestIdleWriterCreatesTheRegistryWithItsClusterVersion(t *testing.T) {
+	bucket := newMemoryBucket()
+	bucket.precedesRegistry = true
+	writer := bucket.newWriter()
+	appendEachName(t, bucket.newWriter(), []string{"blog"})
+	appendEachName(t, writer, []string{"shop"})
+	for _, expectedLogCount := range []int{0, 2} {
+		require.NoError(t, writer.RegisterCurrentLog(t.Context(), testStoreID))
+		registered, err := loadRegistry(t.Context(), bucket)
+		require.NoError(t, err)
+		require.Len(t, registered.lengths, expectedLogCount)
+		bucket.precedesRegistry = false
+	}
+}

@@ -2,8 +2,6 @@ package manifest
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"slices"
 	"sync"
 
@@ -186,12 +184,33 @@ func (w *Writer) writeSegment(ctx context.Context, log *openLog, firstSequence, 
 	return writtenSegment{segment: written, data: data, recordSize: batch.MeasureRecords()}, err
 }
 
+// RegisterCurrentLog registers a log of storeID whose last segment precedes MayCreateRegistry. Otherwise it makes no request.
+func (w *Writer) RegisterCurrentLog(ctx context.Context, storeID uint64) error {
+	log, state := w.copyCurrentLog()
+	if log == nil || state.isRegistered || state.id.storeID != storeID || !w.config.MayCreateRegistry() {
+		return nil
+	}
+	select {
+	case w.appendSlot <- struct{}{}:
+		defer func() { <-w.appendSlot }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	if err := registerLog(ctx, w.config.Bucket, log.id, true); err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	log.isRegistered = true
+	return nil
+}
+
 // FindLostTail returns the ID of a gap if the store of storeID has lost the newest segment, and then appends one whose footer bounds the keys of the gap.
 func (w *Writer) FindLostTail(ctx context.Context, storeID uint64) (gapID string, _ error) {
 	log, state := w.copyCurrentLog()
 	if log == nil || state.id.storeID != storeID {
 		return "", nil
-	} else if _, err := w.config.Bucket.ReadRange(ctx, state.getLastSegment().makeKey(), 0, 1); !errors.Is(err, fs.ErrNotExist) {
+	} else if _, err := w.config.Bucket.ReadRange(ctx, state.getLastSegment().makeKey(), 0, 1); !isDamage(err) {
 		return "", err
 	}
 	return makeGapID(state.id, state.getLastSegment().lastSequence), w.AppendBatch(ctx, state.id.storeID, Batch{})
