@@ -7,12 +7,14 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 )
 
@@ -128,4 +130,24 @@ func TestKeepAliveQueryEndsWithItsClientAndOutlastsShutdown(t *testing.T) {
 	holder.Run("SELECT pg_advisory_unlock(1)")
 	busy.expectResponse(http.StatusOK, "finished")
 	<-stopped
+}
+
+// countingProcessors counts the yields of the queue of logins, which precede each of its rounds.
+type countingProcessors struct{ yieldCount atomic.Int64 }
+
+func (*countingProcessors) GetProcessorCount() int { return 1 }
+func (p *countingProcessors) Yield()               { p.yieldCount.Add(1) }
+func (*countingProcessors) HasBacklog() bool       { return false }
+
+func TestKeepAliveRequestWithoutCredentialsWaitsAsALogin(t *testing.T) {
+	const requestCount = 200
+	node, processors := sqltest.StartNode(t), new(countingProcessors)
+	_, endpoint := startServerWithIngress(t, node, ingress.NewController(ingress.Config{Processors: processors, MaxSessionlessCount: 10}))
+	client := testClient{t: t, endpoint: endpoint, databaseURL: node.CreateDatabase("shop")}.connectRaw()
+	client.databaseURL = "none"
+	for range requestCount {
+		client.sendText(client.makeRequest("SELECT 1", ""))
+		client.expectResponse(http.StatusBadRequest, "28000")
+	}
+	require.GreaterOrEqual(t, processors.yieldCount.Load(), int64(requestCount-1))
 }

@@ -97,6 +97,10 @@ func (h *Handler) answerQuery(x *exchange) (hasSucceeded bool) {
 	var login *sql.Login
 	if err == nil {
 		login, err = h.logIn(x, client)
+	} else {
+		// A connection that has left net/http has no other pacing. The error is the same if the wait fails.
+		x.detachTask()
+		_ = ingress.GetTicket(x.ctx).WaitForLogin(x.ctx, "")
 	}
 	if err == nil {
 		err = x.runSession(login, client.parameters)

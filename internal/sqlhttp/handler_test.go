@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/process"
@@ -30,9 +31,13 @@ type testClient struct {
 }
 
 func startServer(t *testing.T, node *sqltest.Node) (_ *Handler, url string) {
+	return startServerWithIngress(t, node, node.Engine.GetIngress())
+}
+
+func startServerWithIngress(t *testing.T, node *sqltest.Node, controller *ingress.Controller) (_ *Handler, url string) {
 	handler := NewHandler(node.Engine, node.Server)
 	server := process.Security{}.NewHTTPServer(handler, slog.Default())
-	node.Engine.GetIngress().ConfigureHTTPServer(server)
+	controller.ConfigureHTTPServer(server)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	served := make(chan error, 1)
