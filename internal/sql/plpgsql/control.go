@@ -74,7 +74,7 @@ func (p *bodyParser) parseCase() action {
 		if operand != nil {
 			planned, err := f.prepare(operand)
 			if err == nil {
-				_, err = f.runQueryInto(planned, f.values, &intoClause{targets: holder})
+				err = f.runQueryInto(planned, f.values, &intoClause{targets: holder}, nil)
 			}
 			if err != nil {
 				return jump{}, err
@@ -153,7 +153,7 @@ func (p *bodyParser) parseLoop(label string) (name string, run action) {
 			}
 			return err == nil && (next.target == nil || next.target == self && next.isContinue), err
 		})
-		if setsFound {
+		if setsFound && err == nil {
 			f.setFound(hasIterated)
 		}
 		return result, err

@@ -223,9 +223,11 @@ func (p *bodyParser) parseFetch(isMove bool) action {
 			p.failf(sqlstate.FeatureNotSupported, "FETCH statement cannot return multiple rows")
 		}
 	}
-	return func(f *frame) (_ jump, err error) {
-		f.rowCount, err = f.moveCursor(slot, motion, targets)
-		f.setFound(f.rowCount > 0)
+	return func(f *frame) (jump, error) {
+		rowCount, err := f.moveCursor(slot, motion, targets)
+		if err == nil {
+			f.setRowCountAndFound(rowCount)
+		}
 		return jump{}, err
 	}
 }

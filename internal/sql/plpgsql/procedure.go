@@ -130,7 +130,7 @@ func makeCallAction(source *fragment, statement *pg.CallStmt) action {
 				return jump{}, err
 			}
 		}
-		_, err = f.runQueryInto(planned, f.values, into)
+		err = f.runQueryInto(planned, f.values, into, nil)
 		return jump{}, err
 	}
 }

@@ -168,13 +168,15 @@ func (f *frame) returnQuery(open rowSource) error {
 	if err != nil {
 		return err
 	}
-	f.rowCount, err = f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
+	rowCount, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
 		value, err := f.makeResult(planned, row)
 		if err != nil {
 			return false, err
 		}
 		return true, f.addResult(value)
 	})
-	f.setFound(f.rowCount > 0)
+	if err == nil {
+		f.setRowCountAndFound(rowCount)
+	}
 	return err
 }

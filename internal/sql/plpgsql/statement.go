@@ -116,9 +116,13 @@ func (f *frame) runStatement(source *fragment, into *intoClause) error {
 	if into != nil && planned.Query != nil && planned.Query.Mutation != nil {
 		into = &intoClause{targets: into.targets, isStrict: into.isStrict, isSingleRow: true}
 	}
-	f.rowCount, err = f.runQueryInto(planned, f.values, into)
-	f.setFound(f.rowCount > 0)
-	return err
+	return f.runQueryInto(planned, f.values, into, f.setRowCountAndFound)
+}
+
+// setRowCountAndFound records the outcome of a statement. One that fails leaves ROW_COUNT and FOUND unchanged.
+func (f *frame) setRowCountAndFound(rowCount int64) {
+	f.rowCount = rowCount
+	f.setFound(rowCount > 0)
 }
 
 func newIntoError() error {
@@ -152,44 +156,52 @@ func (f *frame) runUtility(node *pg.Node, arguments exec.Arguments, into *intoCl
 	if err != nil {
 		return clearPosition(err)
 	}
+	if f.runtime.protectedDepth > 0 {
+		if err := f.checkTransaction(); err != nil {
+			return err
+		}
+	}
 	// Only CREATE TABLE AS has a row count, and any other tag gives 0.
 	f.rowCount, _ = strconv.ParseInt(strings.TrimPrefix(tag, "SELECT "), 10, 64)
-	if f.runtime.protectedDepth > 0 {
-		return f.checkTransaction()
-	}
 	return nil
 }
 
-// runQueryInto executes planned. It discards the rows if into is nil.
-func (f *frame) runQueryInto(planned *query, parameters []types.Datum, into *intoClause) (rowCount int64, err error) {
+// runQueryInto executes planned. It discards the rows if into is nil. As in PostgreSQL, it calls setRowCount, which may be nil,
+// once the query has succeeded and before into can fail.
+func (f *frame) runQueryInto(planned *query, parameters []types.Datum, into *intoClause, setRowCount func(int64)) error {
 	if into == nil {
-		return f.runQuery(planned, parameters, nil)
+		rowCount, err := f.runQuery(planned, parameters, nil)
+		if err == nil && setRowCount != nil {
+			setRowCount(rowCount)
+		}
+		return err
 	}
 	if !planned.ReturnsRows {
-		return 0, newIntoError()
+		return newIntoError()
 	}
 	var first []types.Datum
-	hasRow := false
-	rowCount, err = f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
-		if hasRow && !into.isStrict && !into.isSingleRow {
-			return true, nil
-		} else if hasRow {
-			return false, sqlstate.Errorf(sqlstate.TooManyRows, "query returned more than one row").
-				WithHint("Make sure the query returns a single row, or use LIMIT 1.")
+	var rowCount int64
+	forbidsSecondRow := into.isStrict || into.isSingleRow
+	_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) {
+		if rowCount++; rowCount == 1 {
+			first = slices.Clone(row)
 		}
-		first, hasRow = slices.Clone(row), true
-		return into.isStrict || into.isSingleRow || into.readsAllRows, nil
+		return into.readsAllRows || forbidsSecondRow && rowCount == 1, nil
 	})
-	if err == nil && !hasRow && into.isStrict {
-		err = sqlstate.Errorf(sqlstate.NoDataFound, "query returned no rows")
-	}
 	if err != nil {
-		return 0, err
+		return err
 	}
-	if !into.readsAllRows {
-		rowCount = min(rowCount, 1)
+	if setRowCount != nil {
+		setRowCount(rowCount)
 	}
-	return rowCount, f.assignRow(into.targets, first, planned.rowType)
+	switch {
+	case rowCount == 0 && into.isStrict:
+		return sqlstate.Errorf(sqlstate.NoDataFound, "query returned no rows")
+	case rowCount > 1 && forbidsSecondRow:
+		return sqlstate.Errorf(sqlstate.TooManyRows, "query returned more than one row").
+			WithHint("Make sure the query returns a single row, or use LIMIT 1.")
+	}
+	return f.assignRow(into.targets, first, planned.rowType)
 }
 
 func (p *bodyParser) parsePerform() action {
@@ -197,11 +209,10 @@ func (p *bodyParser) parsePerform() action {
 	return func(f *frame) (jump, error) {
 		return jump{}, f.runInContext(source.text, func() error {
 			planned, err := f.prepare(source)
-			if err == nil {
-				f.rowCount, err = f.runQuery(planned, f.values, nil)
-				f.setFound(f.rowCount > 0)
+			if err != nil {
+				return err
 			}
-			return err
+			return f.runQueryInto(planned, f.values, nil, f.setRowCountAndFound)
 		})
 	}
 }
@@ -308,10 +319,10 @@ func (f *frame) runDynamic(call dynamicCall, node *pg.Node, into *intoClause) er
 		return f.runUtility(node, f.getDynamicArguments(call), into)
 	}
 	planned, err := f.planDynamic(call, node, false)
-	if err == nil {
-		f.rowCount, err = f.runQueryInto(planned, call.parameters, into)
+	if err != nil {
+		return err
 	}
-	return err
+	return f.runQueryInto(planned, call.parameters, into, func(rowCount int64) { f.rowCount = rowCount })
 }
 
 // rowSource plans the query of FOR or RETURN QUERY, and returns it with its parameters.

@@ -1,14 +1,8 @@
-"""In PL/pgSQL, FOUND is true and ROW_COUNT is 1 after an INSERT whose unique or foreign key violation was caught.
+"""In PL/pgSQL, FOUND and ROW_COUNT are unchanged after an INSERT whose unique violation was caught.
 
-A function inserts a redemption, ignores unique_violation, and credits the account "IF FOUND". baltradb credits it on every
-call, although only the first call inserts a row: the balance is 30 after three calls, and 10 on PostgreSQL 17, where a
-statement that fails leaves FOUND and ROW_COUNT unchanged. A function that returns ROW_COUNT reports 1 for a rejected row.
-In the other direction, a failed PERFORM or a STRICT query with too many rows resets FOUND to false.
+A function inserts a redemption, ignores unique_violation, and credits the account "IF FOUND". Only the first of three calls may credit it.
 
 Promise: docs/writes.md: PL/pgSQL, EXCEPTION and GET DIAGNOSTICS have PostgreSQL 17's results.
-Cause: internal/sql/plpgsql/statement.go, frame.runStatement (also parsePerform, runDynamic and frame.returnQuery) stores
-rowCount and calls setFound even if err is not nil. frame.runQuery in fragment.go returns cursor.GetRowCount() together with the
-error of checkTransaction, which reports key violations only after the rows have been counted.
 CONTROL=1 uses ON CONFLICT DO NOTHING in place of the handler.
 """
 from cluster import IS_CONTROL, Cluster, run_case
