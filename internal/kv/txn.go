@@ -104,6 +104,8 @@ type Lifecycle interface {
 	CheckWrite(ctx context.Context) error
 	// HasWrites reports whether the buffer holds anything that Commit must send.
 	HasWrites() bool
+	// HasPendingConditions reports whether Check could still find that a buffered write violates its condition.
+	HasPendingConditions() bool
 	// SetForwardedCommits makes Commit, if it writes, give each forwarded commit its outcome, or fail with a *FencedError.
 	SetForwardedCommits(forwardedCommits []ForwardedCommit)
 	// Commit applies the buffered writes exactly once and returns the commit version. Without writes it returns zero,

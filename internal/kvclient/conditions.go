@@ -31,6 +31,9 @@ type conditionSet struct {
 	emptySpans []keys.Span
 }
 
+// HasPendingConditions implements kv.Txn.
+func (t *txn) HasPendingConditions() bool { return len(t.conditions.pending) > 0 }
+
 // checkPending takes the locks of the writes so far, verifies the pending conditions, and returns the error of the
 // first that is violated. isBlind is set if the client learns nothing else.
 func (c *conditionSet) checkPending(ctx context.Context, isBlind bool) error {

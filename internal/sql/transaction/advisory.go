@@ -34,9 +34,35 @@ func (a *AdvisoryLocks) Acquire(lock builtins.AdvisoryLock, wait bool, checkDead
 	} else if err := r.storage.lockPatchedRows(); err != nil {
 		return false, err
 	} else if lock.IsTransaction {
-		return a.acquireInStorage(lock, wait, checkDeadlock)
+		return a.acquireForTransaction(lock, wait, checkDeadlock)
 	}
-	return r.runRecorded(makeLockRequest(sessionLockAcquisition, lock), func() (bool, error) { return a.acquireInStorage(lock, wait, checkDeadlock) })
+	return a.changeSessionLocks(makeLockRequest(sessionLockAcquisition, lock), func() (bool, error) { return a.acquireInStorage(lock, wait, checkDeadlock) })
+}
+
+// acquireForTransaction verifies earlier writes only before a wait, because their failure releases a granted lock.
+func (a *AdvisoryLocks) acquireForTransaction(lock builtins.AdvisoryLock, wait bool, checkDeadlock advisory.DeadlockCheck) (bool, error) {
+	if wait && a.hasPendingConditions() {
+		if isGranted, err := a.acquireInStorage(lock, false, checkDeadlock); isGranted || err != nil {
+			return isGranted, err
+		} else if err := a.runner.Verifier.Check(); err != nil {
+			return false, err
+		}
+	}
+	return a.acquireInStorage(lock, wait, checkDeadlock)
+}
+
+// changeSessionLocks runs change, which no rollback undoes, unless an earlier write violates its condition.
+func (a *AdvisoryLocks) changeSessionLocks(request valueRequest, change func() (bool, error)) (bool, error) {
+	if a.hasPendingConditions() {
+		if err := a.runner.Verifier.Check(); err != nil {
+			return false, err
+		}
+	}
+	return a.runner.runRecorded(request, change)
+}
+
+func (a *AdvisoryLocks) hasPendingConditions() bool {
+	return a.runner.storage.Txn != nil && a.runner.storage.HasPendingConditions()
 }
 
 func (a *AdvisoryLocks) acquireInStorage(lock builtins.AdvisoryLock, wait bool, checkDeadlock advisory.DeadlockCheck) (isGranted bool, err error) {
@@ -114,7 +140,7 @@ func (t *storageTxn) recordAdvisoryGrant() {
 
 // Release undoes one acquisition of a session-level lock, and reports whether there was one.
 func (a *AdvisoryLocks) Release(lock builtins.AdvisoryLock) (bool, error) {
-	return a.runner.runRecorded(makeLockRequest(sessionLockRelease, lock), func() (bool, error) {
+	return a.changeSessionLocks(makeLockRequest(sessionLockRelease, lock), func() (bool, error) {
 		defer a.freeReleasedInScope()
 		return a.holder != nil && a.holder.Release(lock), nil
 	})
@@ -122,7 +148,7 @@ func (a *AdvisoryLocks) Release(lock builtins.AdvisoryLock) (bool, error) {
 
 // ReleaseAll releases every session-level lock.
 func (a *AdvisoryLocks) ReleaseAll() error {
-	_, err := a.runner.runRecorded(valueRequest{kind: allSessionLocksRelease}, func() (bool, error) {
+	_, err := a.changeSessionLocks(valueRequest{kind: allSessionLocksRelease}, func() (bool, error) {
 		if a.holder != nil {
 			a.holder.ReleaseSessionLocks()
 			a.freeReleasedInScope()

@@ -1,16 +1,10 @@
-"""A routine continues after a failed INSERT, and its later session-level advisory lock calls take effect.
+"""A key violation ends a routine before its later session-level advisory lock calls.
 
-start_job inserts a row and then calls pg_advisory_lock. finish_job inserts a row and then calls pg_advisory_unlock. Neither has
-an EXCEPTION clause. On PostgreSQL 17, a unique or foreign key violation ends the routine before the call. On baltradb:
-1. A duplicate start_job waits for the lock of the running job, without limit, instead of returning 23505 (57014 here, from
-   statement_timeout).
-2. A finish_job that fails with 23503 has released the lock, so a second session acquires it while the first one still relies on it.
-3. A start_job that fails with 23505 leaves its session with the lock, which then blocks all other sessions.
+1. A duplicate start_job returns 23505, and does not wait for the lock of the running job.
+2. A finish_job that fails with 23503 keeps the lock.
+3. A start_job that fails with 23505 leaves its session without the lock.
 
 Promise: docs/writes.md: PL/pgSQL has PostgreSQL 17's results; docs/sql.md: Advisory locks.
-Cause: key violations are conditions that storage verifies later, and a routine without a handler does not wait for the result.
-internal/sql/transaction/advisory.go, AdvisoryLocks.Acquire, Release and ReleaseAll do not call r.Verifier.Check() before their
-non-transactional effect, unlike storageTxn.SetSequence in sequence.go.
 CONTROL=1 wraps each INSERT in a block whose handler raises the error again.
 """
 import psycopg
