@@ -2,11 +2,11 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** In a routine, "name.*" expands a row parameter or variable of that name, and not the table in FROM.
+**How it showed.** In a routine, "name.*" expands a row parameter or variable of that name, and not the table in FROM.
 
-**Cause,** as read in the code. `Binder.expandStar` in `internal/sql/binder/column.go` expands the result of `findVariable` whenever that is a record, and discards the precedence, which
+**Cause.** `Binder.expandStar` in `internal/sql/binder/column.go` expands the result of `findVariable` whenever that is a record, and discards the precedence, which
 `bindColumnReference` honors.
 
-**Open.** No fix has been tried.
+**Fix.** `Binder.findStarVariable` applies the precedence. An unquoted body is stored expanded, so one from an earlier release must be created again.
 
-**Test.** The expected failure test/bugs/sql/star_expands_parameter_over_table.
+**Tests.** `TestSQL/plpgsql/star_precedence`, test/bugs/sql/star_expands_parameter_over_table.

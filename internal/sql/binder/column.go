@@ -36,8 +36,7 @@ func (b *Binder) bindColumnReference(s *scope, reference *pg.ColumnRef) *plan.Ex
 	}
 	switch column := b.findReference(s, names, isStar); {
 	case column != nil && variable != nil && precedence == plan.AmbiguityIsError:
-		b.Fail(sqlstate.Errorf(sqlstate.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(names, ".")).
-			WithDetail("It could refer to either a PL/pgSQL variable or a table column."))
+		b.failAmbiguousVariable(strings.Join(names, "."))
 	case column != nil:
 		return column
 	case variable != nil:
@@ -45,6 +44,11 @@ func (b *Binder) bindColumnReference(s *scope, reference *pg.ColumnRef) *plan.Ex
 	}
 	b.failUndefinedColumn(s, names, isStar)
 	return nil
+}
+
+func (b *Binder) failAmbiguousVariable(reference string) {
+	b.Fail(sqlstate.Errorf(sqlstate.AmbiguousColumn, `column reference "%s" is ambiguous`, reference).
+		WithDetail("It could refer to either a PL/pgSQL variable or a table column."))
 }
 
 // findReference returns the column or whole row that names denotes, or nil.
@@ -284,7 +288,7 @@ func (b *Binder) expandStar(s *scope, node *pg.Node) ([]namedExpr, bool) {
 	names := catalog.GetStrings(reference.Fields[:len(reference.Fields)-1])
 	relations, owner := s.relations, s
 	if len(names) > 0 {
-		if variable, _ := b.findVariable(names); variable != nil && variable.Type.Family == types.FamilyRecord {
+		if variable := b.findStarVariable(s, names); variable != nil {
 			return b.expandRecord(func() *plan.Expr { return variable }), true
 		}
 		var found *relation
@@ -303,6 +307,25 @@ func (b *Binder) expandStar(s *scope, node *pg.Node) ([]namedExpr, bool) {
 		}
 	}
 	return columns, true
+}
+
+// findStarVariable returns the record variable that "names.*" denotes. It returns nil if there is none, or if a table hides it.
+func (b *Binder) findStarVariable(s *scope, names []string) *plan.Expr {
+	variable, precedence := b.findVariable(names)
+	if variable == nil || variable.Type.Family != types.FamilyRecord {
+		return nil
+	}
+	last := len(names) - 1
+	if precedence == plan.VariableWins || last > 1 {
+		return variable
+	}
+	if table, _ := b.findRelation(s, strings.Join(names[:last], ""), names[last]); table == nil {
+		return variable
+	}
+	if precedence == plan.AmbiguityIsError {
+		b.failAmbiguousVariable(strings.Join(names, ".") + ".*")
+	}
+	return nil
 }
 
 // expandRecord returns the fields of a record. Like PostgreSQL, it binds and evaluates the record once per field.

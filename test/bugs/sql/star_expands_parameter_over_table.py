@@ -1,13 +1,8 @@
-"""In a routine, "name.*" expands a row parameter or variable of that name, and not the table in FROM.
+"""In a routine, "name.*" expands the table in FROM, and not a row parameter or variable of that name.
 
-The SQL function get_manager(employee employee) runs "SELECT employee.* FROM employee WHERE id = $1.manager_id", the form of
-a computed relationship. baltradb returns the argument, so everyone is their own manager. In PostgreSQL 17 a table hides an SQL
-function's parameter. In PL/pgSQL, "INSERT INTO archive SELECT e.* FROM employee e" with a variable "e employee" stores rows of NULLs,
-also under #variable_conflict use_column. Without that directive PostgreSQL gives 42702, and baltradb still stores the NULLs.
+A table hides the parameter of an SQL function, and a PL/pgSQL variable under #variable_conflict use_column. Without that directive, 42702 is right.
 
 Promise: docs/writes.md: routines and #variable_conflict have PostgreSQL 17's results.
-Cause: internal/sql/binder/column.go, Binder.expandStar. It expands the result of findVariable whenever that is a record,
-and discards the precedence, which bindColumnReference honors.
 CONTROL=1 gives the parameter and the variable other names.
 """
 import psycopg
