@@ -82,20 +82,22 @@ func (f *Formatter) formatStatements(function *catalog.Function, statements []*p
 // makeParameterResolver returns the plan.Options.ResolveVariable of the input parameters of function.
 func makeParameterResolver(function *catalog.Function) func([]string) (plan.Variable, bool) {
 	inputs := function.GetInputs()
-	find := func(name string, nameCount int) (plan.Variable, bool) {
-		index := slices.IndexFunc(inputs, func(parameter catalog.Parameter) bool { return parameter.Name == name })
-		if index < 0 {
+	find := func(names []string, nameCount int) (plan.Variable, bool) {
+		index := slices.IndexFunc(inputs, func(parameter catalog.Parameter) bool { return parameter.Name == names[nameCount-1] })
+		isNextName := func(field types.Field) bool { return field.Name == names[nameCount] }
+		// A name that is no field of the parameter can be a column of a table with the parameter's name.
+		if index < 0 || nameCount < len(names) && !slices.ContainsFunc(inputs[index].Type.Fields, isNextName) {
 			return plan.Variable{}, false
 		}
 		return plan.Variable{Index: index, Type: inputs[index].Type, NameCount: nameCount, Precedence: plan.ColumnWins}, true
 	}
 	return func(names []string) (plan.Variable, bool) {
 		if len(names) > 1 && names[0] == function.Name {
-			if variable, isFound := find(names[1], 2); isFound {
+			if variable, isFound := find(names, 2); isFound {
 				return variable, true
 			}
 		}
-		return find(names[0], 1)
+		return find(names, 1)
 	}
 }
 

@@ -1,12 +1,6 @@
-"""A function with a RETURN or BEGIN ATOMIC body gives 42703 if a table or alias has the name of one of its composite parameters.
-
-get_total(c customer) selects "sum(c.total) FROM purchase c". PostgreSQL 17 prefers the table's column, but baltradb rejects the CREATE
-FUNCTION: column "total" not found in data type customer. A body in quotes works. If a table is later renamed to the name of a parameter,
-the rename succeeds. Then pg_get_functiondef of that function fails with 42703, as do pg_dump of the database and a rename of that table's columns.
+"""In a RETURN or BEGIN ATOMIC body, a table or alias can have the name of a composite parameter, also after a rename.
 
 Promise: docs/schema.md: functions in SQL; docs/schema.md: stored expressions keep their meaning after a rename.
-Cause: internal/sql/binder/column.go, Binder.findVariable calls selectField, which fails for a missing field before bindColumnReference has
-looked for a column. makeParameterResolver in internal/sql/deparse/body.go does not test the field, unlike the resolver in plpgsql/fragment.go.
 CONTROL=1 gives the parameters other names.
 """
 import psycopg
