@@ -2,11 +2,11 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A PL/pgSQL function's own EXCEPTION clause catches the conversion of its RETURN value, and silently undoes the body's writes.
+**How it showed.** A PL/pgSQL function's own EXCEPTION clause catches the conversion of its RETURN value, and silently undoes the body's writes.
 
-**Cause,** as read in the code. `bodyParser.parseReturn` in `internal/sql/plpgsql/return.go` calls `frame.evaluateResult`, which converts to the result type while the enclosing handlers are
+**Cause.** `bodyParser.parseReturn` in `internal/sql/plpgsql/return.go` calls `frame.evaluateResult`, which converts to the result type while the enclosing handlers are
 active.
 
-**Open.** No fix has been tried.
+**Fix.** Under a handler of its own call, `RETURN` keeps the value and its type, and `frame.runBody` converts it after the outermost block.
 
-**Test.** The expected failure test/bugs/sql/handler_catches_result_conversion.
+**Tests.** `TestSQL/plpgsql/result_conversion`, test/bugs/sql/handler_catches_result_conversion.

@@ -107,7 +107,8 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 	defer func() { _ = f.charge(-savepointSize) }() // A release cannot fail.
 	result, err := func() (jump, error) {
 		f.runtime.protectedDepth++
-		defer func() { f.runtime.protectedDepth-- }()
+		f.protectedDepth++
+		defer func() { f.runtime.protectedDepth--; f.protectedDepth-- }()
 		return f.runStatements(body)
 	}()
 	if err == nil {

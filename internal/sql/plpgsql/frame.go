@@ -77,6 +77,10 @@ type frame struct {
 	caught    *sqlstate.Error
 	result    types.Datum
 	resultSet []types.Datum
+	// unconvertedResultType is the type of result while that awaits its conversion, and otherwise nil.
+	unconvertedResultType *types.Type
+	// protectedDepth counts the running blocks of this call that have handlers.
+	protectedDepth int
 	// suspended, if set, can take over the final query of an SQL function.
 	suspended *suspendedCall
 }
@@ -134,6 +138,8 @@ func (f *frame) runBody() error {
 	result, err := f.runStatements(f.program.body)
 	if err == nil && result != returnJump {
 		err = f.returnImplicitly()
+	} else if err == nil && f.unconvertedResultType != nil {
+		f.result, err = f.convertResult(f.result, f.unconvertedResultType)
 	}
 	return f.addContext(err)
 }

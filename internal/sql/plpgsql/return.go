@@ -15,10 +15,7 @@ func (p *bodyParser) parseReturn() action {
 	}
 	if !compiled.hasImplicitResult() {
 		value := p.parseExpression(";")
-		return func(f *frame) (_ jump, err error) {
-			f.result, err = f.evaluateResult(value)
-			return returnJump, err
-		}
+		return func(f *frame) (jump, error) { return returnJump, f.setResult(value) }
 	}
 	switch {
 	case p.isAt(";"):
@@ -66,17 +63,41 @@ func (f *frame) collectOutputs() types.Datum {
 	return types.NewRecord(f.program.resultType, values)
 }
 
+// setResult evaluates the expression of RETURN. The routine's own handlers must not catch the conversion to the result type, so
+// under them it is left to runBody.
+func (f *frame) setResult(expression *fragment) (err error) {
+	if f.protectedDepth == 0 {
+		f.result, err = f.evaluateResult(expression)
+	} else {
+		f.result, f.unconvertedResultType, err = f.evaluateUnconvertedResult(expression, nil)
+	}
+	return err
+}
+
 func (f *frame) evaluateResult(expression *fragment) (types.Datum, error) {
-	resultType := f.program.resultType
-	value, valueType, err := f.evaluate(expression, resultType.StripIntervalModifier())
+	value, valueType, err := f.evaluateUnconvertedResult(expression, f.program.resultType.StripIntervalModifier())
 	if err != nil {
 		return types.Null, err
 	}
+	return f.convertResult(value, valueType)
+}
+
+// evaluateUnconvertedResult is evaluate for an argument of convertResult. After an error, the type is nil.
+func (f *frame) evaluateUnconvertedResult(expression *fragment, preferredType *types.Type) (types.Datum, *types.Type, error) {
+	value, valueType, err := f.evaluate(expression, preferredType)
+	if err != nil {
+		return types.Null, nil, err
+	}
+	if f.program.resultType.Family == types.FamilyRecord && !value.IsNull() && valueType.Family != types.FamilyRecord {
+		return types.Null, nil, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
+	}
+	return value, valueType, nil
+}
+
+func (f *frame) convertResult(value types.Datum, valueType *types.Type) (types.Datum, error) {
+	resultType := f.program.resultType
 	if resultType.Family != types.FamilyRecord || value.IsNull() {
 		return f.convert(value, valueType, resultType)
-	}
-	if valueType.Family != types.FamilyRecord {
-		return types.Null, sqlstate.Errorf(sqlstate.DatatypeMismatch, "cannot return non-composite value from function returning composite type")
 	}
 	if rowType := value.GetRecord().Type; resultType != types.AnyRecord && rowType != resultType && (!rowType.Is(resultType) || !isNamedRowType(resultType)) {
 		message := "returned record type does not match expected record type"

@@ -1,13 +1,8 @@
-"""A PL/pgSQL function's own EXCEPTION clause catches the conversion of its RETURN value, and silently undoes the body's writes.
+"""A PL/pgSQL function's own EXCEPTION clause does not catch the conversion of its RETURN value.
 
-place_order returns int, inserts an order with a bigint id above 2^31, returns that id, and has a catch-all handler. PostgreSQL 17
-converts the result after the outermost block has ended, so the call fails with 22003. baltradb converts it inside the block: the
-handler runs, the INSERT is rolled back, and the call succeeds with the handler's value. The same holds for 22P02, and for a domain
-violation of the result type.
+place_order returns int, returns a bigint id above 2^31, and has a catch-all handler. The call must fail with 22003.
 
 Promise: docs/writes.md: PL/pgSQL and EXCEPTION have PostgreSQL 17's results.
-Cause: internal/sql/plpgsql/return.go, bodyParser.parseReturn calls frame.evaluateResult, which converts to the result type
-while the enclosing handlers are active.
 CONTROL=1 omits the handler.
 """
 import psycopg
