@@ -200,7 +200,7 @@ func (b *Binder) bindRangeBoundary(bound *plan.FrameBound, order plan.SortKey) {
 		key, offsetType = b.Coerce(key, types.Float8), types.Float8
 	case types.FamilyTime:
 		// Interval arithmetic does not wrap around at midnight.
-		key = b.Coerce(key, types.Interval)
+		key, bound.IgnoresDays = b.Coerce(key, types.Interval), true
 	case types.FamilyDate, types.FamilyTimestamp, types.FamilyTimestampTZ, types.FamilyInterval:
 	default:
 		b.failUnsupported("RANGE with offset PRECEDING/FOLLOWING for column type %s", key.Type)
@@ -214,6 +214,11 @@ func (b *Binder) bindRangeBoundary(bound *plan.FrameBound, order plan.SortKey) {
 	if (bound.Kind == plan.OffsetPreceding) != order.Descending {
 		operator = "-"
 	}
-	bound.Offset, bound.Boundary = offset, b.MakeOperator(operator, key, offset)
+	distance := offset
+	if bound.IgnoresDays {
+		days := b.makeSystemCall(nil, "date_trunc", plan.NewConstant(types.NewText("day"), types.Text), offset)
+		distance = b.MakeOperator("-", offset, days)
+	}
+	bound.Offset, bound.Boundary = offset, b.MakeOperator(operator, key, distance)
 	bound.Key = b.Coerce(key, bound.Boundary.Type)
 }

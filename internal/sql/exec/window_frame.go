@@ -6,6 +6,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/datetime"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -57,6 +58,9 @@ func (b *frameBound) prepare(side string) error {
 	case value.IsNull():
 		return sqlstate.Errorf(sqlstate.NullValueNotAllowed, "frame %s offset must not be null", side)
 	case b.Boundary != nil:
+		if b.IgnoresDays && value.GetInterval().IsFinite() {
+			value = types.NewInterval(datetime.Interval{Microseconds: value.GetInterval().Microseconds})
+		}
 		return checkRangeOffset(b.Offset.Type, value)
 	case value.GetInt() < 0:
 		return sqlstate.Errorf(sqlstate.InvalidPrecedingOrFollowingSize, "frame %s offset must not be negative", side)

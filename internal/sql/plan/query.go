@@ -279,6 +279,8 @@ type FrameBound struct {
 	// For an offset in RANGE mode, Boundary is the current row's ordering value moved by Offset, and Key is the
 	// ordering value converted to Boundary's type.
 	Boundary, Key *Expr
+	// IgnoresDays is set for an ordering by time, which only the time field of Offset moves.
+	IgnoresDays bool
 }
 
 // WindowDefinition is a bound OVER clause.

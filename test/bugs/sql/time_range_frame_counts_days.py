@@ -1,12 +1,6 @@
-"""A RANGE window frame over a time column counts the days and months of its offset, which PostgreSQL ignores.
-
-Over the times 01:00, 02:00, 12:00 and 23:00, count(*) OVER (ORDER BY opens_at RANGE '1 day 1 hour' PRECEDING) gives 1, 2, 1, 1 on PostgreSQL 17,
-whose in_range_time_interval uses only the time field, as time - interval does. baltradb gives 1, 2, 3, 4. The sign is tested likewise:
-'1 day -1 hour' must give 22013 and is accepted, and '-1 day 1 hour' must be accepted and gives 22013.
+"""A RANGE window frame over a time column ignores the days and months of its offset, also in the test of its sign.
 
 Promise: docs/queries.md lists only infinite RANGE offsets as a difference.
-Cause: internal/sql/binder/window.go, Binder.bindRangeBoundary converts the key to interval and adds the whole offset, and checkRangeOffset
-in internal/sql/exec/window_frame.go compares the whole offset with zero.
 CONTROL=1 uses offsets without days.
 """
 import psycopg
