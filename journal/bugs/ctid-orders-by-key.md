@@ -11,7 +11,7 @@ Storing an insertion order would add a counter to every write, and would still d
 
 **Second fix.** The first fix marked a `ctid` by the pointer of its type `text`. Arrays, rows and table columns lost that marker, so `unnest(array_agg(ctid))` and
 `CREATE TABLE ... AS SELECT ctid` were still ordered by key. `ctid` now has the type `tid`, and the binder refuses to order any type that contains it.
-Stored definitions keep working, because `tid` converts to `text` implicitly. Text that was made from a `tid` in an earlier query level is ordinary text;
+Stored definitions keep working, because `tid` converts to `text` implicitly. Text that a function has made from a `tid` is ordinary text;
 PostgreSQL's order of that text, in which `(0,10)` precedes `(0,2)`, is not the order of insertion either.
 
 **Tests.** `TestSQL/query/row_address`, test/bugs/sql/ctid-deduplication.

@@ -20,11 +20,15 @@ func (b *Binder) makeRowAddress(source *plan.Source) *plan.Expr {
 	return address
 }
 
-// containsRowAddress reports whether the value of expr contains a tid, or is converted from one within expr.
-func containsRowAddress(expr *plan.Expr) bool {
+// containsRowAddress reports whether the value of expr contains a tid, or is converted from one within the statement.
+func (b *Binder) containsRowAddress(expr *plan.Expr) bool {
 	switch expr.Kind {
+	case plan.ExprColumn:
+		if b.Registers[expr.Column].ContainsRowAddress {
+			return true
+		}
 	case plan.ExprCast, plan.ExprCollate, plan.ExprCoalesce, plan.ExprCase, plan.ExprRow, plan.ExprArray:
-		if slices.ContainsFunc(expr.Args, containsRowAddress) {
+		if slices.ContainsFunc(expr.Args, b.containsRowAddress) {
 			return true
 		}
 	}
@@ -39,7 +43,7 @@ func containsTID(t *types.Type) bool {
 // rejectRowAddressOrder fails if one of operands, which the caller orders, is a ctid. PostgreSQL's order is that of the
 // heap, which is not stored here. A definition of storage formats 1 to 3 keeps the order of the keys, so that it can be read and dumped.
 func (b *Binder) rejectRowAddressOrder(operands ...*plan.Expr) {
-	if !b.isStoredText() && slices.ContainsFunc(operands, containsRowAddress) {
+	if !b.isStoredText() && slices.ContainsFunc(operands, b.containsRowAddress) {
 		b.Fail(sqlstate.Unsupportedf("ordering by ctid").
 			WithHint("Order by a column. To keep any one of several duplicates, number them with row_number() OVER (PARTITION BY ...)."))
 	}

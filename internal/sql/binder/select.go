@@ -88,7 +88,7 @@ func (b *Binder) bindTargets(s *scope, nodes []*pg.Node) {
 
 func (b *Binder) addTarget(query *plan.Query, name string, expr *plan.Expr) {
 	b.checkListLength(len(query.Targets) + 1)
-	column := plan.Column{Name: name, Type: expr.Type}
+	column := plan.Column{Name: name, Type: expr.Type, ContainsRowAddress: b.containsRowAddress(expr)}
 	if expr.Kind == plan.ExprColumn {
 		column.TableOID, column.Number = b.Registers[expr.Column].TableOID, b.Registers[expr.Column].Number
 	}

@@ -1,6 +1,7 @@
 package binder
 
 import (
+	"slices"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -56,7 +57,8 @@ func (b *Binder) bindSetOperation(s *scope, statement *pg.SelectStmt, entry *com
 		}
 		b.convertTarget(left, i, exprs[0])
 		b.convertTarget(right, i, exprs[1])
-		source.Columns = append(source.Columns, b.NewRegister(plan.Column{Name: left.Targets[i].Name, Type: common}))
+		column := plan.Column{Name: left.Targets[i].Name, Type: common, ContainsRowAddress: slices.ContainsFunc(exprs, b.containsRowAddress)}
+		source.Columns = append(source.Columns, b.NewRegister(column))
 	}
 	return source
 }

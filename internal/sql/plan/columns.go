@@ -20,6 +20,8 @@ type Column struct {
 	// TableOID and Number identify the table column that the value originates from; they are 0 otherwise.
 	TableOID types.OID
 	Number   int16
+	// ContainsRowAddress is set for a result of a query that contains a ctid, or is converted from one.
+	ContainsRowAddress bool
 }
 
 // ColumnSet is a bit set of column IDs. The zero value is empty.

@@ -1,7 +1,7 @@
-"""A deduplication by the text of ctid deletes the first inserted row, which PostgreSQL keeps, with no error.
+"""A deduplication by the text of ctid keeps the first inserted row, as PostgreSQL does, or gives 0A000.
 
 Promise: docs/sql.md: ordering by ctid gives 0A000.
-Cause: ctid follows the primary key, and the binder recognizes its text only within one query level. CONTROL=1 inserts in key order.
+CONTROL=1 inserts in key order.
 """
 import psycopg
 
