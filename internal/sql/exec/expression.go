@@ -58,11 +58,13 @@ func (e *execution) compile(expr *plan.Expr) evaluator {
 }
 
 // isInvariant reports whether expr has one value for a whole execution. A user's STABLE function does not count, because
-// PostgreSQL calls it for each row, and generators of random IDs that are declared STABLE rely on that.
+// PostgreSQL calls it for each row, and generators of random IDs that are declared STABLE rely on that. Nor does
+// pg_trigger_depth(), which changes when a foreign key's action reuses the writer of its statement.
 func isInvariant(expr *plan.Expr) bool {
 	return !expr.Contains(func(node *plan.Expr) bool {
 		return node.IsRegister() || node.Kind == plan.ExprSubquery ||
-			node.Call != nil && node.Call.Function.Definition != nil && node.Call.Function.Volatility == builtins.Stable
+			node.Call != nil && node.Call.Function.Volatility == builtins.Stable &&
+				(node.Call.Function.Definition != nil || node.Call.Function.Name == "pg_trigger_depth")
 	}) && expr.GetVolatility() != builtins.Volatile
 }
 

@@ -1,12 +1,6 @@
-"""A trigger with WHEN (pg_trigger_depth() = 0) also fires for the rows that a self-referencing foreign key cascades to.
-
-Deleting a comment deletes its replies by ON DELETE CASCADE. A trigger guarded by pg_trigger_depth() charges a penalty only for the
-comment that the statement names. PostgreSQL 17 charges one author, and baltradb also charges the authors of both replies.
-A cascade into another table is right.
+"""A trigger with WHEN (pg_trigger_depth() = 0) does not fire for the rows that a self-referencing foreign key cascades to.
 
 Promise: docs/writes.md lists WHEN, pg_trigger_depth() and self references as supported.
-Cause: internal/sql/exec/expression.go, compileInvariant keeps the value of the STABLE call for the life of the Evaluator in
-tableWriter.triggerConditions. mutationQueue.modifyChildren in exec/mutation_actions.go raises the trigger depth, but reuses that writer.
 CONTROL=1 tests the depth in the function's body in place of WHEN.
 """
 from cluster import IS_CONTROL, Cluster, run_case
