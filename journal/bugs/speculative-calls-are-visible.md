@@ -9,7 +9,10 @@ row loops. A filter whose calls each need a few kB gets `53200`.
 `Environment.checkDomain` evaluates a volatile check without `RecordEffect`. `callBatch.fetchPending` fetches up to 1,024 reads before it compares their size with `maxCallBatchSize`, and the
 error of that optional prefetch ends the statement.
 
-**Open.** No fix has been tried.
+**Fix of the domain's check.** A volatile check calls `RecordEffect`, which ends a speculative call and prevents memoization. `TestSQL/plpgsql/volatile_domain_checks` and
+test/bugs/sql/speculative_call_repeats_domain_check cover it.
 
-**Tests.** The expected failures test/bugs/sql/speculative_call_repeats_domain_check, test/bugs/containment/speculative_call_hangs_limited_query and
+**Open.** No fix has been tried for the hang and for `53200`.
+
+**Tests.** The expected failures test/bugs/containment/speculative_call_hangs_limited_query and
 test/bugs/containment/call_batch_exceeds_query_memory.

@@ -62,6 +62,11 @@ func (e *Environment) checkDomain(declared *types.Type, domain *types.Domain, va
 
 func (e *Environment) runDomainChecks(definition *catalog.Table, checks []*Evaluator, declared *types.Type, value types.Datum) error {
 	for i, check := range checks {
+		if check.expression.Volatility == builtins.Volatile {
+			if err := e.RecordEffect(); err != nil {
+				return err
+			}
+		}
 		check.attach(e)
 		result, err := check.Evaluate([]types.Datum{value})
 		check.Close()

@@ -1,7 +1,5 @@
--- A STABLE function that casts to a domain with CHECK (nextval(...) > 0) takes one value per call. baltradb takes about 100 for 50 calls.
+-- A STABLE function that casts to a domain with CHECK (nextval(...) > 0) takes one value per call.
 -- Promise (docs/transactions.md, Sequences): a quiet sequence has no gaps.
--- Cause: scan.batchCalls (internal/sql/exec/call_batch.go) runs the function speculatively, and Environment.checkDomain (exec/domain.go)
--- evaluates a volatile check without RecordEffect, which stops the same call in the function's body (the first query).
 CREATE SEQUENCE check_count;
 CREATE DOMAIN counted_id AS int CHECK (nextval('check_count') > 0);
 CREATE TABLE items (id int PRIMARY KEY);
