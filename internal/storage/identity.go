@@ -47,6 +47,8 @@ type nodeRecord struct {
 	RollbackTime time.Time `json:",omitzero"`
 	// LostVersion is that of the last recovery in whose record in the backup store the node has found itself as lost.
 	LostVersion kv.Version `json:",omitzero"`
+	// Peers has the nodes that share a range with this one. An update replaces the map. Earlier releases drop it, which only prolongs a wait.
+	Peers map[kv.NodeID]peerRecord `json:",omitempty"`
 	// StartCount is membership.Member.StartCount.
 	StartCount uint64
 	// VersionClockOrigin is the earliest wall time at which the version clock seems to have been zero.

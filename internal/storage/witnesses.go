@@ -171,6 +171,7 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 			n.gossip.UpdateLocal(func(local *membership.Member) { local.IsDraining = true })
 		}
 	})
+	n.background.Go(func() { n.trackReplacedPeers(ctx) })
 	// A witness that restarts has forgotten the version, so witnessesByStart is keyed by membership.Member.StartID.
 	for witnessesByStart := map[uint64]*witness{}; ; {
 		previous := witnessesByStart
@@ -192,21 +193,10 @@ func (n *node) runWitnessExchanges(ctx context.Context) {
 		if storeWitness != nil {
 			n.startWitnessExchange(ctx, storeWitness, true)
 		}
-		if n.store.IsWithheld() {
-			n.reportReplacedPeers()
-		}
 		select {
 		case <-ctx.Done():
 			return
 		case <-clock.AfterAligned(interval):
-		}
-	}
-}
-
-func (n *node) reportReplacedPeers() {
-	for _, member := range n.gossip.GetView().Members {
-		if member.IsReplaced {
-			n.store.ReportReplacement(member.NodeID)
 		}
 	}
 }

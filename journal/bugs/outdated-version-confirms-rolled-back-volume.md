@@ -13,6 +13,9 @@ filesystem. The kernel's state is what a rollback does not restore. The file `ra
 which is new at each mount and equal in all containers. Without that directory, the unique mount ID of Linux 6.8 takes its place. After any other start, the node waits for a peer
 of every majority, and obeys their log reports even if they fail again. It saves the new ID once it has caught up. 063643c6 ignores the file, so no cluster version is needed.
 
+**A fault of the first version,** found by `TestLargeDatabase`. A node does not wait for a peer whose address another node has taken, but only gossip's memory knew that. A node that rebooted
+during the rebuild of a replaced disk waited without end. The node record now has each peer's last address, and whether it was replaced (`TestReplacedPeerIsRecognizedAfterGossipHasForgottenIt`).
+
 **Rejected.**
 - Bounding the age of a version. The rolled-back disk equals one that has lost power at the time of the snapshot.
 - A final version at a clean stop. The next start would have to revoke it everywhere before it serves, and so could not serve without the store.
