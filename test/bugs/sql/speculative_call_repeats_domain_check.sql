@@ -1,7 +1,7 @@
 -- A STABLE function that casts to a domain with CHECK (nextval(...) > 0) takes one value per call.
--- Promise (docs/transactions.md, Sequences): a quiet sequence has no gaps.
-CREATE SEQUENCE check_count;
-CREATE DOMAIN counted_id AS int CHECK (nextval('check_count') > 0);
+-- Promise (docs/writes.md): routines and domains have the results of PostgreSQL 17. The counter is temporary, because a busy stored sequence can skip values.
+CREATE TEMPORARY SEQUENCE check_count;
+CREATE DOMAIN counted_id AS int CHECK (nextval(lower('check_count')::regclass) > 0);
 CREATE TABLE items (id int PRIMARY KEY);
 INSERT INTO items SELECT generate_series(1, 50);
 CREATE FUNCTION exists_directly(item_id int) RETURNS boolean LANGUAGE plpgsql STABLE
