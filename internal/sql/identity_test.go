@@ -35,6 +35,8 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 			BEGIN OPEN listed FOR EXECUTE query; IF fetches_first THEN MOVE listed; END IF; END $$`)
 	for _, step := range []struct{ setup, statement, expectedCode string }{
 		{"DECLARE listed SCROLL CURSOR FOR SELECT count_notes() FROM note; FETCH listed; SET ROLE member", "FETCH listed", "0A000"},
+		{"DECLARE listed SCROLL CURSOR FOR SELECT (SELECT count_notes()) FROM note; FETCH listed; SET ROLE member", "FETCH FIRST listed", "0A000"},
+		{"DECLARE listed CURSOR WITH HOLD FOR SELECT count_notes() FROM count_notes(); FETCH listed; SET ROLE member", "COMMIT", "0A000"},
 		{"DECLARE listed SCROLL CURSOR FOR TABLE information_schema.tables; CREATE TABLE later (); SET ROLE member", "FETCH listed", "0A000"},
 		{"DECLARE listed SCROLL CURSOR FOR SELECT id, now() FROM note; SET ROLE member; SET search_path = ''", "FETCH listed", ""},
 		{"DECLARE listed SCROLL CURSOR FOR SELECT count_notes(), random(); FETCH listed; SET ROLE member", "FETCH FIRST listed", "0A000"},
@@ -58,12 +60,12 @@ func TestCursorComputesItsRowsAgainUnderAnotherIdentity(t *testing.T) {
 	sqltest.Connect(t, ownerURL).Run(`CREATE TABLE audit (id int);
 		CREATE FUNCTION count_notes() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT count(*) FROM public.note); END'`)
 	for _, query := range []string{"SELECT public.count_notes()", "SELECT has_table_privilege('public.audit', 'SELECT')",
-		"SELECT count(*) FROM information_schema.tables", "SELECT current_schemas(false)::text"} {
+		"SELECT table_name FROM information_schema.tables WHERE table_name IN ('audit', 'note')", "SELECT current_schemas(false)::text"} {
 		for _, steps := range [][2]string{{"SCROLL CURSOR", "%s"}, {"CURSOR WITH HOLD", "%s"}, {"CURSOR WITH HOLD", "FETCH ALL listed; %s; COMMIT"}} {
 			session := sqltest.Connect(t, ownerURL)
 			session.Run("BEGIN; DECLARE listed " + steps[0] + " FOR " + query)
 			session.Run(fmt.Sprintf(steps[1], "SET ROLE member; SET search_path = ''"))
-			require.Equal(t, session.Run(query), session.Run("FETCH FIRST listed"), "%s with %v", query, steps)
+			require.Equal(t, session.Run(query+" LIMIT 1"), session.Run("FETCH FIRST listed"), "%s with %v", query, steps)
 			session.Run("ROLLBACK")
 		}
 	}
@@ -100,7 +102,7 @@ func TestDeleteFindsTheEntriesOfAChangedFunction(t *testing.T) {
 	const function = "CREATE OR REPLACE FUNCTION get_key(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN %s; END $$"
 	owner.Run(fmt.Sprintf(function, "RETURN id") + `; CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE audit (id int);
 		CREATE FUNCTION record_call() RETURNS void LANGUAGE sql AS 'INSERT INTO audit VALUES (1)';
-		CREATE UNIQUE INDEX ON item (get_key(id)); CREATE INDEX ON item (get_key(id), id) WHERE get_key(id) % 2 = 0;
+		CREATE UNIQUE INDEX ON item (get_key(id)); CREATE INDEX ON item (get_key(id), id) WHERE id % 2 = 0;
 		CREATE INDEX ON item ((1 / (id % 2))) WHERE get_key(id) % 2 = 1; CREATE INDEX ON item USING gin ((ARRAY[id, get_key(id)]));
 		INSERT INTO item SELECT generate_series(1, 40)`)
 	for _, body := range []string{"RETURN id + 1", "RETURN NULL", "RAISE 'failed'", "PERFORM record_call(); RETURN id"} {
@@ -110,4 +112,20 @@ func TestDeleteFindsTheEntriesOfAChangedFunction(t *testing.T) {
 		require.Equal(t, "0", owner.Run("SELECT count(*) FROM baltradb_check_indexes()"), body)
 	}
 	require.Equal(t, "0", owner.Run("SELECT count(*) FROM audit"))
+}
+
+func TestWriteOfAnOmittedRowDoesNotLockThePartialIndex(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabase("app")
+	first, second := sqltest.Connect(t, url), sqltest.Connect(t, url)
+	first.Run(`CREATE FUNCTION fold_email(email text) RETURNS text IMMUTABLE RETURN lower(email);
+		CREATE FUNCTION is_active(status int) RETURNS bool IMMUTABLE RETURN status > 0;
+		CREATE TABLE account (id int PRIMARY KEY, email text, status int);
+		CREATE UNIQUE INDEX ON account (fold_email(email)) WHERE is_active(status);
+		CREATE INDEX ON account ((100 / status)) WHERE is_active(status);
+		INSERT INTO account VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 1)`)
+	first.Run("BEGIN; UPDATE account SET status = 1 WHERE id = 1; DELETE FROM account WHERE id = 2")
+	second.Run("SET lock_timeout = '30s'")
+	second.Run("INSERT INTO account VALUES (4, 'd', 1)")
+	first.Run("COMMIT")
+	require.Equal(t, "0", first.Run("SELECT count(*) FROM baltradb_check_indexes()"))
 }

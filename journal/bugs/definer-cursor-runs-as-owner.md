@@ -11,11 +11,15 @@ PostgreSQL computes rows at `FETCH`. An execution also cached `current_user` unt
 **Fix.** A PL/pgSQL cursor with a stable or user-defined call computes each row at its first `FETCH`, and buffers it. `EXECUTE` is checked for the role that has started the query, as in PostgreSQL.
 Literals such as `'t'::regclass`, and the bodies of SQL functions that PostgreSQL inlines, are resolved with that role and its path.
 A cursor without side effects keeps a second execution, which computes its rows again once they belong to another role or path. It gives `0A000` if the rows before its position then differ.
+From its first row on, it keeps the result of a function scan, a sort or an aggregate, as PostgreSQL does. It then gives `0A000` if the query also has other calls, or has a join, a subquery or
+another operator whose retention depends on PostgreSQL's plan. A routine's `OPEN` evaluates the immutable calls of constants.
 
 **Failed attempts.** With only the first change, a cursor whose query calls a private function gave `42501` to the fetching role. The next version resolved literals and inlined functions at `FETCH`, which named another table
 or lost rows, as an independent tester (a model) found. It also gave `0A000` for every row that was computed in advance or fetched twice.
+The third computed every query again, which lost the rows of a function scan, and left calls of constants to `FETCH`, as another tester found.
 
-**Cost.** The errors of such a query move from `OPEN` to `FETCH`, as in PostgreSQL. Its cursor starts two executions.
+**Cost.** The errors of such a query move from `OPEN` to `FETCH`, as in PostgreSQL. Its cursor starts two executions, each of which evaluates the calls of constants.
 
 **Tests.** `TestSQL/access/cursors`, `TestCursorRefusesTheRowsOfAnotherIdentity`, `TestCursorComputesItsRowsAgainUnderAnotherIdentity`, test/bugs/sql/definer_cursor_runs_as_owner, definer_cursor_needs_execute_of_fetcher,
-held_cursor_keeps_search_path_and_role, returned_cursor_resolves_regclass_at_fetch and definer_cursor_over_sql_function_loses_rows.
+held_cursor_keeps_search_path_and_role, returned_cursor_resolves_regclass_at_fetch, definer_cursor_over_sql_function_loses_rows,
+cursor_recomputes_function_scan_and_loses_rows and returned_cursor_calls_constant_function_at_fetch.

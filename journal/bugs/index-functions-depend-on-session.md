@@ -10,22 +10,29 @@ revealed another, and a cascade ran the role's code as the child's owner. `DELET
 **Fix.** An update skips an index whose inputs are identical. It computes a generated column only if it assigns an input or has a `BEFORE` trigger, as in PostgreSQL.
 A new entry is computed as in PostgreSQL, with the session's role and settings. The old key of an index with user code is only a hint. It is computed read-only in the
 [restricted mode](maintenance-runs-role-code.md), which hides the writer's objects, and its notices and errors are dropped. The writer reads the entry, and scans the index unless that points to the row.
-A predicate with user code is ignored for the hint, so that the read decides. From its second scan on, a statement keeps the index's entries in memory. This needs no new format, and finds the entries of any release.
+The predicate comes first, unless the keys are built-in, where one read decides. No read can verify a false predicate or the completeness of GIN terms, so those count only if their evaluation
+has read no setting or `timestamptz`, met no hidden function, and caught no error but a data exception. A cast of a float to text is verified like user code. From its second scan on, a statement keeps the index's entries in memory. This needs no new format, and finds the entries of any release.
 
 **Failed attempt.** Every evaluation ran as the table's owner, with that role's login defaults and a composed `search_path`. An independent tester (a model) showed that the keys then differed from the values of queries,
 from the entries of 063643c6, and from those before an `ALTER DATABASE ... SET`. A function's own `search_path` ran a writer's temporary domain as the owner. No fixed context equals that of the session which wrote the entry.
+The next version ignored a predicate with user code. Another tester showed that it evaluated keys which the predicate guards, and scanned and locked the index for each omitted row.
+It also trusted the terms of a function that had caught the error of a hidden helper.
 
 **Cost.** One storage request for each such index of a deleted or changed row: a `DELETE` of 10,000 rows took 0.82 s in place of 0.07 s, in one run on a busy machine.
 Where the hint fails, the write scans the index, and holds the read locks of that scan. A GIN index over a `timestamptz` column or a setting is always scanned,
 because a hint can be a subset of the row's terms.
 
-**Tests.** `TestSQL/access/index_functions`, `TestDeleteFindsTheEntriesOfAChangedFunction`, test/bugs/roles/delete_under_other_search_path_corrupts_index, update_reveals_unreadable_column,
+**Tests.** `TestSQL/access/index_functions`, `TestDeleteFindsTheEntriesOfAChangedFunction`, `TestWriteOfAnOmittedRowDoesNotLockThePartialIndex`, test/bugs/roles/delete_under_other_search_path_corrupts_index, update_reveals_unreadable_column,
 write_requires_execute_on_index_function, cascade_runs_role_code_as_owner and index_function_with_path_runs_writer_code, and test/bugs/sql/index_function_resolves_helper_of_other_schema,
-index_scan_disagrees_with_function_call, upgrade_corrupts_function_index and database_default_corrupts_function_index.
+index_scan_disagrees_with_function_call, upgrade_corrupts_function_index, database_default_corrupts_function_index, hidden_helper_leaves_gin_postings,
+delete_evaluates_key_outside_index_predicate, delete_scans_large_partial_index_for_each_row and float_digits_setting_corrupts_index, and test/bugs/history/partial_function_index_blocks_other_writers.
 
 ## Open
 
 A GIN function that gives a subset for another reason, such as a new body, leaves postings behind until `REINDEX` (test/bugs/sql/changed_gin_function_keeps_deleted_row). A fix needs a scan for each write,
 a call of the function for each result of a search, or a new format that stores a row's number of terms.
+
+Likewise, an entry stays if its key calls a user's function and its predicate has become false (test/bugs/sql/changed_predicate_keeps_deleted_entry). The reason can be a new body,
+a helper of another `search_path`, or a setting that a cast in the function reads. A fix needs a scan for each omitted row, or a format that records which indexes hold a row.
 
 The search of an exclusion constraint evaluates stored rows in the writer's session, as PostgreSQL does, but can visit more rows.

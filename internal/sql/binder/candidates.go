@@ -21,6 +21,11 @@ func (b *Binder) listCandidates(qualifier, name string) []*builtins.Function {
 		b.check(cmp.Or(err, b.Options.Catalog.CheckUsage(b.getSearchPath(), qualifier)))
 	}
 	candidates := ListFunctions(b.Options.Catalog, b.getSearchPath(), qualifier, name, b.Options.LookupSystemFunctions)
+	if path := b.getSearchPath(); path.TrustedOwnerOIDs != nil {
+		path.TrustedOwnerOIDs = nil
+		b.HasHiddenCandidates = b.HasHiddenCandidates ||
+			len(ListFunctions(b.Options.Catalog, path, qualifier, name, b.Options.LookupSystemFunctions)) > len(candidates)
+	}
 	if b.Options.Format1Dependencies == nil || b.storedTextDepth > 0 {
 		return candidates
 	}

@@ -81,10 +81,11 @@ func (e *Executor) materializeRepeatableCursor(cursor *portal.Portal, query *pg.
 	}
 	second := &portal.Portal{Binding: cursor.Binding, CanSuspend: true}
 	err := e.bindAndStartQuery(second, query, "SELECT")
-	if err == nil {
-		cursor.KeepSpareSource(second.Cursor, e.environment)
+	if err != nil {
+		return err
 	}
-	return err
+	cursor.KeepSpareSource(second.Cursor, e.environment)
+	return second.Cursor.FoldConstantCalls()
 }
 
 // canComputeAgain reports whether a second execution of statement has no side effect.
@@ -297,18 +298,19 @@ func (h *host) keepSpareSource(cursor *portal.Portal, statement *exec.Statement,
 		return nil
 	}
 	second, err := startAgain()
-	if err == nil {
-		cursor.Compiled = statement
-		cursor.KeepSpareSource(second, h.environment)
+	if err != nil {
+		return err
 	}
-	return err
+	cursor.Compiled = statement
+	cursor.KeepSpareSource(second, h.environment)
+	return second.FoldConstantCalls()
 }
 
 func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool,
 	startAgain func() (*exec.Cursor, error)) (string, error) {
 	return h.addRoutineCursor(name, statement.Columns, portal.Execution{Compiled: statement, Cursor: rows}, func(cursor *portal.Portal) error {
-		if !isBuffered {
-			return nil
+		if err := rows.FoldConstantCalls(); err != nil || !isBuffered {
+			return err
 		}
 		// With a constant effect count, a repeated fetch returns the buffered row.
 		cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 }, h.environment)

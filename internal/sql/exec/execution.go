@@ -47,6 +47,8 @@ type execution struct {
 	// startRoleOID and startPath were the current user and the search path at attach.
 	startRoleOID catalog.OID
 	startPath    catalog.SearchPath
+	// constantCalls are those that FoldConstantCalls evaluates, inner ones first.
+	constantCalls []*constantCall
 	// inlinableFunctions caches isInlinable.
 	inlinableFunctions map[*catalog.Function]bool
 	// savepoint hides the statement's own writes from its reads.
@@ -92,6 +94,9 @@ func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	e.startRoleOID, e.startPath, e.literalPath = environment.Access.RoleOID, environment.SearchPath, environment.SearchPath
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
+	}
+	if binding.HasHiddenCandidates {
+		environment.calls.deviationCount++
 	}
 	observer := environment.CatalogObserver
 	if observer == nil {

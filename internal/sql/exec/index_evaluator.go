@@ -49,35 +49,60 @@ func (v *Evaluator) restrictEvaluation(definition *catalog.Table, isHint bool) {
 // a hint, and none of the writer's code runs.
 func (w *tableWriter) compileHint(index *catalog.Index, text string) (table.Expression, bool) {
 	expression, definition := w.target.IndexExpressions[text], w.target.Table
-	evaluator, isReliable := w.addEvaluator(expression), !canRunUserCode(expression)
-	// The postings of a hint can all exist although the row has more, so those must not depend on the session.
-	needsExactValue := index.IsInverted() && !isReliable
-	if needsExactValue && slices.ContainsFunc(listInputPositions(expression), func(position int) bool {
-		return containsZonedTime(definition.Columns[position].Type)
-	}) {
-		return func([]types.Datum) (types.Datum, error) { return types.Null, table.ErrNoHint }, false
-	}
-	if !isReliable {
+	evaluator, runsUserCode, formatsFloats := w.addEvaluator(expression), canRunUserCode(expression), expression.Root.Contains(isFloatOutput)
+	if runsUserCode {
 		evaluator.restrictEvaluation(definition, true)
 	}
+	hasInput := func(matches func(*types.Type) bool) bool {
+		return runsUserCode && slices.ContainsFunc(listInputPositions(expression), func(position int) bool {
+			return containsType(definition.Columns[position].Type, matches)
+		})
+	}
+	hasZonedInput, hasFloatInput := hasInput(func(t *types.Type) bool { return t.Is(types.TimestampTZ) }), hasInput(isFloat)
+	// hasReadContext stays set for the statement, because later rows can use cached parts of an evaluation.
+	hasReadContext := false
+	evaluator.execution.addCloser(func() { hasReadContext = false })
 	return func(row []types.Datum) (types.Datum, error) {
 		environment, reads := w.environment, SessionReads{}
-		sendNotice, outerReads := environment.SendNotice, environment.SessionReads
+		sendNotice, outerReads, deviationCount := environment.SendNotice, environment.SessionReads, environment.calls.deviationCount
 		environment.SendNotice, environment.SessionReads = func(*sqlstate.Error) {}, reads
 		defer func() { environment.SendNotice, environment.SessionReads = sendNotice, outerReads }()
 		value, err := evaluator.Evaluate(row)
 		// Every call reads the search_path, and a SET clause reads it by name.
 		delete(reads, &environment.SearchPath)
 		delete(reads, "search_path")
-		if IsCatchable(err) || err == nil && needsExactValue && len(reads) > 0 {
+		hasReadContext = hasReadContext || runsUserCode && (len(reads) > 0 || environment.calls.deviationCount != deviationCount)
+		isExact := !hasReadContext && !formatsFloats && !hasZonedInput && (!hasFloatInput || environment.FloatDigitReduction == 0)
+		// No read verifies that a row has no entry, or no further postings.
+		needsExactValue := index.IsInverted()
+		if text == index.Predicate {
+			needsExactValue = !value.GetBool()
+		}
+		if IsCatchable(err) || err == nil && needsExactValue && !isExact {
 			return types.Null, table.ErrNoHint
 		}
 		return value, err
-	}, isReliable
+	}, !runsUserCode && !formatsFloats
 }
 
-// containsZonedTime reports whether a value of t holds a timestamptz.
-func containsZonedTime(t *types.Type) bool {
-	return t.Is(types.TimestampTZ) || t.Element != nil && containsZonedTime(t.Element) ||
-		slices.ContainsFunc(t.Fields, func(field types.Field) bool { return containsZonedTime(field.Type) })
+// RecordCaughtError follows an error that a routine's handler has caught. A RestrictedMode can be its cause, unless it is a data exception.
+func (e *Environment) RecordCaughtError(caught *sqlstate.Error) {
+	if caught.Code[:2] != "22" {
+		e.calls.deviationCount++
+	}
+}
+
+// isFloatOutput reports whether node converts a float to text. That is immutable, although it depends on extra_float_digits.
+func isFloatOutput(node *plan.Expr) bool {
+	return (node.Kind == plan.ExprCast || node.Call != nil && !isUserFunction(node.Call)) &&
+		(node.Type.Category == types.CategoryString || node.Type.Is(types.JSON) || node.Type.Is(types.JSONB)) &&
+		slices.ContainsFunc(node.Args, func(argument *plan.Expr) bool { return containsType(argument.Type, isFloat) })
+}
+
+func isFloat(t *types.Type) bool { return t.Family == types.FamilyFloat }
+
+// containsType reports whether t, or the type of one of its elements or fields, satisfies matches.
+func containsType(t *types.Type, matches func(*types.Type) bool) bool {
+	return matches(t) || t.Element != nil && containsType(t.Element, matches) ||
+		slices.ContainsFunc(t.Fields, func(field types.Field) bool { return containsType(field.Type, matches) })
 }

@@ -101,6 +101,8 @@ type Binding struct {
 	LockedTables []*catalog.Table
 	// CallsUserFunctions is set if there is a call of a user-defined function.
 	CallsUserFunctions bool
+	// HasHiddenCandidates is set if catalog.SearchPath.TrustedOwnerOIDs has hidden a function from a name.
+	HasHiddenCandidates bool
 	// HasStatefulCalls is set if a called function IsStateful, or reaches such a call. Each row must then reach its consumer before
 	// a volatile expression is evaluated for the next.
 	HasStatefulCalls bool

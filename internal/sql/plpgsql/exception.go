@@ -88,6 +88,7 @@ func (p *bodyParser) parseHandlers(body []statement) action {
 		outer := f.caught
 		defer func() { f.caught = outer }()
 		f.caught = sqlstate.Convert(err)
+		f.environment.RecordCaughtError(f.caught)
 		f.values[codeSlot], f.values[messageSlot] = types.NewText(string(f.caught.Code)), types.NewText(f.caught.Message)
 		return f.runStatements(matched.body)
 	}

@@ -30,6 +30,8 @@ type scrollState struct {
 	dependsOnIdentity bool
 	// spareSource is nil, or set from KeepSpareSource until it becomes source or the transaction ends.
 	spareSource *spareSource
+	// retention is that of the query of spareSource.
+	retention exec.Retention
 	// hasEffects is set once the computation of a row has had one.
 	hasEffects bool
 	// outdatedRowCount is the number of first rows that PostgreSQL may compute again, with another result.
@@ -172,6 +174,9 @@ func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 		return nil, errRepeatedFetch
 	} else if err := p.computeRows(position); err != nil {
 		return nil, err
+	}
+	if position > 0 {
+		p.scroll.applyRetention()
 	}
 	return p.scroll.seek(position), nil
 }

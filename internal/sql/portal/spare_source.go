@@ -21,6 +21,7 @@ type spareSource struct {
 // KeepSpareSource follows Materialize or MaterializeLazily, and takes over second, a new execution of p.Compiled.
 func (p *Portal) KeepSpareSource(second *exec.Cursor, environment *exec.Environment) {
 	p.scroll.spareSource = &spareSource{Execution: Execution{Cursor: second}, environment: environment}
+	p.scroll.retention = p.Compiled.GetRetention()
 	if p.Compiled.ReadsSystemRelation() {
 		p.scroll.spareSource.requiredHash = new(environment.Catalog.GetHash())
 	}
@@ -30,6 +31,16 @@ func (c *scrollState) discardSpareSource() {
 	if c.spareSource != nil {
 		c.spareSource.CloseCursor()
 		c.spareSource = nil
+	}
+}
+
+// applyRetention follows a move at which PostgreSQL has run the query. The results that it keeps are not computed again.
+func (c *scrollState) applyRetention() {
+	if c.retention != exec.RetainsNothing {
+		c.discardSpareSource()
+	}
+	if c.retention == exec.RetainsAll {
+		c.environment, c.hasSessionChanged = nil, nil
 	}
 }
 

@@ -21,12 +21,13 @@ import (
 var ErrNoHint = errors.New("the key of the old row is unknown")
 
 // HintCompiler returns the evaluator of an expression of index for old rows, which has no effect and may return ErrNoHint.
+// It does so in place of a false predicate or an inverted index's key that can depend on the session.
 // isReliable is set if a row always gives the same value.
 type HintCompiler func(index *catalog.Index, text string) (hint Expression, isReliable bool)
 
 // entryFinder finds the stored entries of rows in one index.
 type entryFinder struct {
-	// hints computes the probable keys. It has only a reliable predicate, so it also has keys for rows without an entry.
+	// hints computes the probable keys. With reliable keys it has no predicate, because one read then decides.
 	hints           *IndexEncoder
 	hasReliableKeys bool
 	hasScanned      bool
@@ -54,12 +55,12 @@ func newEntryFinder(definition *catalog.Table, index *catalog.Index, compile Hin
 	if err != nil || unreliableTexts == nil {
 		return nil, err
 	}
-	if slices.Contains(unreliableTexts, index.Predicate) {
-		hints.predicate = nil
-	}
 	finder := &entryFinder{hints: hints, hasReliableKeys: true}
 	for _, key := range index.Keys {
 		finder.hasReliableKeys = finder.hasReliableKeys && !slices.Contains(unreliableTexts, key.Expression)
+	}
+	if finder.hasReliableKeys {
+		hints.predicate = nil
 	}
 	return finder, nil
 }
@@ -89,7 +90,8 @@ func (w *Writer) findStoredEntries(ctx context.Context, txn kv.Rows, e *IndexEnc
 	if f.foundKeys, err = selectEntriesOfRow(ctx, txn, hintedKeys, rowKey); err != nil {
 		return err
 	}
-	if hasHint && (f.hasReliableKeys || len(f.foundKeys) == len(hintedKeys)) {
+	// A row for which a reliable key fails has no entry.
+	if f.hasReliableKeys || hasHint && len(f.foundKeys) == len(hintedKeys) {
 		return nil
 	}
 	return f.scanIndex(ctx, txn, w.meter, rowKey)
