@@ -51,6 +51,33 @@ func TestBinaryCopyIgnoresUnrelatedDescription(t *testing.T) {
 	require.Equal(t, "84", migrator.Run("SELECT sum(total) FROM reading"))
 }
 
+func TestBinaryCopyComparesEncodingOfDescription(t *testing.T) {
+	const swap = "CREATE TABLE rebuilt (amount float8); DROP TABLE reading; ALTER TABLE rebuilt RENAME TO reading"
+	for _, test := range []struct {
+		columnType, migration string
+		hasCopied             bool
+		expectedCode          string
+	}{
+		{"bigint", swap, false, "0A000"},
+		{"float8", swap, false, ""},
+		{"bigint", "ALTER TABLE reading ALTER amount TYPE float8", true, "0A000"},
+		{"timestamp", "ALTER TABLE reading ALTER amount TYPE timestamptz", false, "0A000"},
+		{"timestamp", "ALTER TABLE reading ALTER amount TYPE timestamptz", true, ""},
+		{"char(8)", "ALTER TABLE reading ALTER amount TYPE text", false, ""},
+		{"text", "ALTER TABLE reading ALTER amount TYPE json USING amount::json", false, ""},
+	} {
+		const value = 0x3132333435363738 // The text 12345678.
+		loader, migrator := startMigration(t, "CREATE TABLE reading (amount "+test.columnType+")")
+		_, err := loader.Prepare(t.Context(), "columns", "SELECT * FROM reading", nil)
+		require.NoError(t, err)
+		if test.hasCopied {
+			require.Empty(t, copyBinaryValue(t, loader, "reading", value))
+		}
+		migrator.Run(test.migration)
+		require.Equal(t, test.expectedCode, copyBinaryValue(t, loader, "reading", value), "%+v", test)
+	}
+}
+
 func TestRetriedCopyRefusesOtherColumns(t *testing.T) {
 	for migration, expectedCode := range map[string]string{
 		"ALTER TABLE reading ALTER amount TYPE double precision": "40001",

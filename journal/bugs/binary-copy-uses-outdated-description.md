@@ -10,6 +10,11 @@
 
 **Fix.** A session keeps hashes of the columns of the last 8 tables for which it has described, and not bound, an unfiltered `SELECT`. A binary `COPY` gets `0A000` if they differ, for as long as that statement is prepared.
 
-**Cost.** A driver that caches the description keeps getting the error on that connection. One that caches it beyond the statement's life is unprotected, as in PostgreSQL.
+**Failed attempt.** The first version found the description by the table's OID alone, so it missed a migration that replaces the table. It also distinguished types with one encoding, which failed asyncpg until it reconnected. Another tester found both.
+Until its first successful `COPY`, a description now also applies to the table that has its name. `char(n)`, `text` and `json` count as one encoding, as do `cidr` and `inet`, and the bit strings.
+`timestamp` and `timestamptz` do only after that first `COPY`, because drivers convert time zones differently for them. From then on, PostgreSQL gets the same bytes.
 
-**Tests.** `TestBinaryCopyRefusesOutdatedDescription`, `TestBinaryCopyIgnoresUnrelatedDescription`, and test/bugs/clients/binary_copy_during_migration_corrupts_values.
+**Cost.** A driver that caches the description keeps getting the error on that connection. One that caches it beyond the statement's life, or that has used it before the table was replaced, is unprotected, as in PostgreSQL.
+
+**Tests.** `TestBinaryCopyRefusesOutdatedDescription`, `TestBinaryCopyIgnoresUnrelatedDescription`, `TestBinaryCopyComparesEncodingOfDescription`, and in test/bugs/clients
+binary_copy_during_migration_corrupts_values, binary_copy_during_table_swap_corrupts_values and binary_copy_fails_after_compatible_type_change.

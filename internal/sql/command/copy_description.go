@@ -18,13 +18,17 @@ const maxCopyDescriptionCount = 8
 
 // copyDescription is a table as of the description of a prepared statement that has not been executed since.
 type copyDescription struct {
-	tableOID      catalog.OID
-	statementName string
-	statementHash uint64
-	fields        []exec.CopyField
+	tableOID catalog.OID
+	// schemaName and tableName are as in the statement's text.
+	schemaName, tableName string
+	statementName         string
+	statementHash         uint64
+	fields                []exec.CopyField
+	// isUsed is set after a successful binary COPY. A later one relies on the driver's cache, which PostgreSQL does not update either.
+	isUsed bool
 }
 
-// copyDescriptions has at most one entry for each table, oldest first.
+// copyDescriptions is ordered oldest first. A description replaces the earlier ones of its table.
 type copyDescriptions []copyDescription
 
 // recordDescription follows the description of prepared, and ignores all but an unfiltered SELECT of one table.
@@ -41,11 +45,33 @@ func (c *copyDescriptions) recordDescription(name string, prepared *portal.Prepa
 	if table == nil || table.OID < catalog.FirstUserOID {
 		return
 	}
-	*c = slices.DeleteFunc(*c, func(entry copyDescription) bool { return entry.tableOID == table.OID })
+	*c = slices.DeleteFunc(*c, func(entry copyDescription) bool { return entry.describesTable(table.OID, current, path) })
 	if len(*c) == maxCopyDescriptionCount {
 		*c = slices.Delete(*c, 0, 1)
 	}
-	*c = append(*c, copyDescription{table.OID, strings.Clone(name), prepared.Hash, exec.ListDefaultCopyFields(table)})
+	*c = append(*c, copyDescription{
+		tableOID: table.OID, schemaName: strings.Clone(relation.Schemaname), tableName: strings.Clone(relation.Relname),
+		statementName: strings.Clone(name), statementHash: prepared.Hash, fields: exec.ListDefaultCopyFields(table),
+	})
+}
+
+// describesTable also matches a table that has taken the described one's name before the first COPY. After that, the name
+// may be that of a staging table, which the client fills with another of its cached descriptions.
+func (d *copyDescription) describesTable(tableOID catalog.OID, current *catalog.Catalog, path catalog.SearchPath) bool {
+	if d.tableOID == tableOID || d.isUsed {
+		return d.tableOID == tableOID
+	}
+	table := current.FindRelation(path, d.schemaName, d.tableName).Table
+	return table != nil && table.OID == tableOID
+}
+
+// markUsed follows a successful COPY of input.
+func (c copyDescriptions) markUsed(input exec.CopyInput, current *catalog.Catalog, path catalog.SearchPath) {
+	for index := range c {
+		if input.IsBinary && c[index].describesTable(input.Table.OID, current, path) {
+			c[index].tableOID, c[index].isUsed = input.Table.OID, true
+		}
+	}
 }
 
 // discardExecuted precedes a Bind of prepared.
@@ -59,9 +85,10 @@ func (c *copyDescriptions) discardUnnamed() {
 }
 
 // checkInput fails if the client may have encoded input for other columns.
-func (c copyDescriptions) checkInput(input exec.CopyInput, portals *portal.Registry) error {
-	index := slices.IndexFunc(c, func(entry copyDescription) bool { return entry.tableOID == input.Table.OID })
-	if index < 0 || !input.IsBinary || !c[index].isOpen(portals) || c[index].matchesInput(input) {
+func (c copyDescriptions) checkInput(input exec.CopyInput, portals *portal.Registry, current *catalog.Catalog, path catalog.SearchPath) error {
+	if !input.IsBinary || !slices.ContainsFunc(c, func(entry copyDescription) bool {
+		return entry.describesTable(input.Table.OID, current, path) && entry.isOpen(portals) && !entry.matchesInput(input)
+	}) {
 		return nil
 	}
 	return sqlstate.Errorf(sqlstate.FeatureNotSupported, `the columns of "%s" have changed since their description for a binary COPY`, input.Table.Name).
@@ -78,10 +105,14 @@ func (d *copyDescription) isOpen(portals *portal.Registry) bool {
 func (d *copyDescription) matchesInput(input exec.CopyInput) bool {
 	if !input.HasColumnList {
 		commonCount := min(len(d.fields), len(input.Fields))
-		return slices.EqualFunc(d.fields[:commonCount], input.Fields[:commonCount], func(a, b exec.CopyField) bool { return a.TypeHash == b.TypeHash })
+		return slices.EqualFunc(d.fields[:commonCount], input.Fields[:commonCount], d.isCompatible)
 	}
 	return !slices.ContainsFunc(input.Fields, func(copied exec.CopyField) bool {
 		index := slices.IndexFunc(d.fields, func(described exec.CopyField) bool { return described.NameHash == copied.NameHash })
-		return index >= 0 && d.fields[index] != copied
+		return index >= 0 && !d.isCompatible(d.fields[index], copied)
 	})
+}
+
+func (d *copyDescription) isCompatible(described, copied exec.CopyField) bool {
+	return described.TypeHash == copied.TypeHash || d.isUsed && described.LayoutHash == copied.LayoutHash
 }

@@ -191,16 +191,19 @@ func (e *Executor) executeCopy(source *compiler.Statement, node *pg.CopyStmt) (i
 	if err != nil {
 		return 0, err
 	}
+	var checkedInput exec.CopyInput
 	result, err := exec.Copy(e.environment, options, node, func(input exec.CopyInput) error {
 		if err := e.Runner.Client.ExpectInput(input); err != nil {
 			return err
 		}
-		return e.copyDescriptions.checkInput(input, &e.Portals)
+		checkedInput = input
+		return e.copyDescriptions.checkInput(input, &e.Portals, e.environment.Catalog, e.environment.SearchPath)
 	})
 	e.environment.CatalogObserver.ReadTables(result.Tables)
 	if err != nil {
 		return 0, err
 	}
+	e.copyDescriptions.markUsed(checkedInput, e.environment.Catalog, e.environment.SearchPath)
 	// Until the stream has begun, a replay can still precede the statement.
 	return result.RowCount, e.Runner.RecordEffect(transaction.EffectUnrepeatable)
 }

@@ -8,7 +8,11 @@ import (
 )
 
 // CopyField identifies the column that a field of COPY FROM fills, and the encoding of its values. It retains no catalog object.
-type CopyField struct{ NameHash, TypeHash uint64 }
+type CopyField struct {
+	NameHash, TypeHash uint64
+	// LayoutHash is TypeHash without the distinction between timestamp and timestamptz, whose bytes differ only in meaning.
+	LayoutHash uint64
+}
 
 var copyFieldSeed = maphash.MakeSeed()
 
@@ -26,20 +30,29 @@ func listCopyFields(definition *catalog.Table, positions []int) []CopyField {
 }
 
 func makeCopyField(name string, fieldType *types.Type) CopyField {
-	return CopyField{NameHash: maphash.String(copyFieldSeed, name), TypeHash: hashEncoding(fieldType)}
+	return CopyField{NameHash: maphash.String(copyFieldSeed, name), TypeHash: hashEncoding(fieldType, false), LayoutHash: hashEncoding(fieldType, true)}
 }
 
 // hashEncoding returns equal hashes for types whose values a client encodes alike.
-func hashEncoding(t *types.Type) (hash uint64) {
+func hashEncoding(t *types.Type, ignoresTimeZone bool) (hash uint64) {
 	switch t.Family {
-	case types.FamilyText, types.FamilyCIText, types.FamilyEnum:
+	case types.FamilyText, types.FamilyBPChar, types.FamilyCIText, types.FamilyEnum, types.FamilyJSON:
 		return uint64(types.Text.OID)
+	case types.FamilyNetwork:
+		return uint64(types.Inet.OID)
+	case types.FamilyBitString:
+		return uint64(types.VarBit.OID)
+	case types.FamilyTimestampTZ:
+		if ignoresTimeZone {
+			return uint64(types.Timestamp.OID)
+		}
 	case types.FamilyArray:
-		return maphash.Comparable(copyFieldSeed, hashEncoding(t.Element))
+		return maphash.Comparable(copyFieldSeed, hashEncoding(t.Element, ignoresTimeZone))
+	case types.FamilyRange:
+		return maphash.Comparable(copyFieldSeed, [...]uint64{uint64(t.Family), hashEncoding(t.Subtype, ignoresTimeZone)})
 	case types.FamilyRecord:
 		for _, field := range t.Fields {
-			encoded := makeCopyField(field.Name, field.Type)
-			hash = maphash.Comparable(copyFieldSeed, [...]uint64{hash, encoded.NameHash, encoded.TypeHash})
+			hash = maphash.Comparable(copyFieldSeed, [...]uint64{hash, maphash.String(copyFieldSeed, field.Name), hashEncoding(field.Type, ignoresTimeZone)})
 		}
 		return hash
 	}
