@@ -11,10 +11,14 @@
 **Fix.** A class first runs in the serial slot, one block at a time. The comparison of committed blocks from 808e25a9 keeps it there while it has pairs that could have deadlocked. After 32 queued blocks without such a pair, or 256 after one, only the limit applies.
 A handover carries that count from cluster version 6 on. Before the finalization, the classes that it knows leave the serial slot.
 
+**Failed attempt.** At first every new class took the serial slot. Another tester showed that blocks with a trace comment, an `IN` list or a generated cursor name then stay serial, at 50 blocks/s in place of 500, because each text is a class.
+After about 32 new classes have queued, classes without an unsafe pair now skip the slot, for as long as at least one block in 65 has a new class. Only the limit protects them, as in 063643c6.
+
 **Cost.** It was not measured.
 
 - Each writing class runs its first 32 queued blocks alone, also after a crash of the leader, and all such classes of a database share the slot. A block that idles counts as 9.
 - A class with frequent unsafe pairs stays serial, as in 808e25a9, so the gains of the limit for such classes are lost.
 
-**Tests.** `TestNewClassesRunOneAtATimeUnderAHighLimit`, `TestClassStaysSerialWhileItsBlocksCouldDeadlock` and test/bugs/clients/payload_updates_get_40P01.
+**Tests.** `TestNewClassesRunOneAtATimeUnderAHighLimit`, `TestClassStaysSerialWhileItsBlocksCouldDeadlock`, `TestVaryingClassesSkipTheSerialSlot`,
+test/bugs/clients/payload_updates_get_40P01 and test/bugs/transactions/blocks_with_varying_first_statement_run_serially.
 The fix also makes test/bugs/transactions/row_waiters_delay_unrelated_block pass: its read takes 6 s in place of 20 s. [The rest](row-waiters-outlast-lock-timeout.md) is open.

@@ -14,6 +14,10 @@ const (
 	initialSerialBlockCount, renewedSerialBlockCount = 32, 256
 	// recentBlockCount is the number of committed blocks that the next one is compared with.
 	recentBlockCount = 32
+	// The first block of a class adds newClassWeight to statistics.newClassScore, and each later one subtracts 1.
+	newClassWeight = 64
+	// From varyingClassScore on, classes are too short-lived to leave the serial slot one by one, as with a trace ID in each statement.
+	varyingClassScore = 32 * newClassWeight
 )
 
 // committedBlock has at most maxComparedLockCount of the reads that a block has shown its client, and as many of its writes.
@@ -23,7 +27,28 @@ type committedBlock struct {
 
 // needsSerialSlot reports whether the next block of class waits for limiter.serialHolder.
 func (s *statistics) needsSerialSlot(class uint32) bool {
-	return s.needsAdmission(class) && s.get(class).SerialBlockCount > 0
+	found := s.get(class)
+	return s.needsAdmission(class) && found.SerialBlockCount > 0 && !s.skipsSerialSlot(found)
+}
+
+// skipsSerialSlot reports whether classes vary, and class has had no recent unsafe pair.
+func (s *statistics) skipsSerialSlot(class *shape) bool {
+	return s.newClassScore >= varyingClassScore && class.SerialBlockCount <= initialSerialBlockCount
+}
+
+// updateNewClassScore follows the end of a block. Only blocks that have queued raise the score to varyingClassScore, so that
+// a migration by a single client does not.
+func (s *statistics) updateNewClassScore(owner *Owner) {
+	class := s.get(owner.locker.Class)
+	if class.hasEndedBlock {
+		s.newClassScore = max(0, s.newClassScore-1)
+	} else if owner.hasQueued || s.newClassScore >= varyingClassScore {
+		s.newClassScore = min(s.newClassScore+newClassWeight, 2*varyingClassScore)
+	}
+	class.hasEndedBlock = true
+	if s.skipsSerialSlot(class) {
+		class.SerialBlockCount = 0
+	}
 }
 
 // countSerialBlocks counts blockCount blocks of the class of owner.

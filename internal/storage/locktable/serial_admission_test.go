@@ -46,6 +46,32 @@ func TestClassStaysSerialWhileItsBlocksCouldDeadlock(t *testing.T) {
 	require.Equal(t, blockCount, runQueuedBlocks(newFixture(t), blockCount, func(index int) int { return index ^ 1 }))
 }
 
+func TestVaryingClassesSkipTheSerialSlot(t *testing.T) {
+	const unsafeClass, unseenClass = 1, 2
+	f := newFixture(t)
+	f.statistics.get(unsafeClass).SerialBlockCount = renewedSerialBlockCount
+	var running []*transaction
+	for class := range uint32(200) {
+		running = append(running, f.beginBlock(100+class))
+		running[len(running)-1].lockOwnRow()
+		if len(running) == 8 {
+			require.Equal(t, Granted, running[0].poll())
+			running[0].commit()
+			running = running[1:]
+		}
+	}
+	for _, block := range running {
+		require.Equal(t, Granted, block.poll())
+	}
+	for _, block := range running {
+		block.commit()
+	}
+	require.True(t, f.statistics.needsSerialSlot(unsafeClass))
+	require.False(t, f.statistics.needsSerialSlot(unseenClass))
+	runClosedLoop(f, 8, 2*varyingClassScore)
+	require.True(t, f.statistics.needsSerialSlot(unseenClass), "classes no longer vary")
+}
+
 func TestIdleBlocksLeaveTheSerialSlotEarly(t *testing.T) {
 	f := newFixture(t)
 	for range 8 {

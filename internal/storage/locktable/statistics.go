@@ -29,6 +29,7 @@ type statistics struct {
 	// A shape that is not used during one generation is forgotten.
 	shapes, olderShapes map[uint32]*shape
 	recentBlocks        []committedBlock
+	newClassScore       int
 	blockCount          int
 	contention          contention
 	// hasNewConfirmation is set from the confirmation of a prediction, which can add waits, until resolveAllDeadlocks.
@@ -39,6 +40,8 @@ type shape struct {
 	message.ShapeStatistics
 	// countedOwner is the arrival of the last owner that PrecedesWrite has counted, and creditedOwner that of the last whose write it has.
 	countedOwner, creditedOwner uint64
+	// hasEndedBlock is set once a block of the class has ended in this table.
+	hasEndedBlock bool
 }
 
 var confirmedPrediction = message.Prediction{RemainingCount: renewedTrustCount, IsConfirmed: true}
@@ -153,6 +156,7 @@ func (s *statistics) recordEnd(owner *Owner) {
 		return
 	}
 	s.blockCount++
+	s.updateNewClassScore(owner)
 	weakenPrediction(&s.get(owner.locker.Class).Writes, false)
 	for _, held := range owner.locks {
 		if held.Mode != message.ModeUpdate && !held.isContended {
