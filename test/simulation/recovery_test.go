@@ -31,20 +31,25 @@ func TestRangeRecovery(t *testing.T) {
 			replicatedTime := time.Now()
 			var checkOpenBlocks func()
 			restorableTime := c.readRestorableTime(c.historyStartTime)
+			isSplit := map[string]bool{}
+			c.markSplitLedgers(ledgers, isSplit)
 			lostNodes := c.destroyMajority(func() {
 				stopClients()
 				checkOpenBlocks = c.openReadOnlyBlocks(ledgers)
 				restorableTime = c.readRestorableTime(restorableTime)
+				c.markSplitLedgers(ledgers, isSplit)
 			})
 			reported := c.recoverRanges()
+			// A range with a majority can split until the plan, whose steps keep the bounds.
+			c.markSplitLedgers(ledgers, isSplit)
 			checkOpenBlocks()
 			for _, lost := range lostNodes {
 				lost.ReplaceDisk(vfs.NewCrashableMem())
 				c.startNode(lost)
 			}
 			c.waitUntilReplicated()
-			c.deleteSuspendedLedgers(ledgers, reported, restorableTime)
-			c.checkRecoveredLedgers(ledgers, c.collectUnsavedEntries(reported), replicatedTime, restorableTime)
+			c.deleteSuspendedLedgers(ledgers, reported, isSplit, restorableTime)
+			c.checkRecoveredLedgers(ledgers, c.collectUnsavedEntries(reported), isSplit, replicatedTime, restorableTime)
 		}
 		stopClients := ledgers.startClients()
 		c.injectFaults(10 * time.Second)
@@ -99,6 +104,18 @@ func (c *cluster) openReadOnlyBlocks(ledgers *ledgerWorkload) (check func()) {
 	}
 }
 
+// markSplitLedgers sets isSplit for each database for which the admin API lists several ranges.
+func (c *cluster) markSplitLedgers(ledgers *ledgerWorkload, isSplit map[string]bool) {
+	for _, model := range ledgers.listLedgers() {
+		// A failure sets nothing, and so accepts nothing.
+		_ = callWithTimeout(func(ctx context.Context) error {
+			ranges, err := c.client.Admin.ListDatabaseRanges(ctx, model.name)
+			isSplit[model.name] = isSplit[model.name] || len(ranges) > 1
+			return err
+		})
+	}
+}
+
 // recoverRanges repeats `baltradb range recover` until every range has a leader, and returns the databases of the reports.
 func (c *cluster) recoverRanges() (reported []adminapi.RecoveredDatabase) {
 	var reportedVersion uint64
@@ -136,15 +153,17 @@ func (c *cluster) readRestorableTime(earlier time.Time) time.Time {
 	return *status.RestorableThrough
 }
 
-// deleteSuspendedLedgers accepts a suspension only for a database without an upload: it was created after restorableTime, and no
-// request on it has waited for the backup store. Its rows may hold parts of transactions, so it is deleted.
-func (c *cluster) deleteSuspendedLedgers(ledgers *ledgerWorkload, reported []adminapi.RecoveredDatabase, restorableTime time.Time) {
+// deleteSuspendedLedgers accepts a suspension only for a database of several ranges without an upload: it was created after
+// restorableTime, and no request on it has waited for the backup store. Its rows may hold parts of transactions, so it is deleted.
+func (c *cluster) deleteSuspendedLedgers(ledgers *ledgerWorkload, reported []adminapi.RecoveredDatabase, isSplit map[string]bool, restorableTime time.Time) {
 	for _, model := range ledgers.listLedgers() {
 		index := slices.IndexFunc(reported, func(database adminapi.RecoveredDatabase) bool {
 			return database.Name == model.name && database.Outcome == "suspended"
 		})
 		if index < 0 {
 			continue
+		} else if !isSplit[model.name] {
+			c.reportViolation("the recovery has suspended database %s, which had one range: %s", model.name, reported[index].Reason)
 		} else if savedIndex := max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime)); model.states[savedIndex].content != noDatabase {
 			c.reportViolation("the recovery has suspended database %s, which had an upload: %s", model.name, reported[index].Reason)
 		}
@@ -184,12 +203,12 @@ func (c *cluster) collectUnsavedEntries(reported []adminapi.RecoveredDatabase) m
 }
 
 // checkRecoveredLedgers allows each database to lose the changes after replicatedTime, except its deletion. It may return to its backup
-// of restorableTime or later only if its unsaved copy has the tokens of replicatedTime.
-func (c *cluster) checkRecoveredLedgers(ledgers *ledgerWorkload, unsavedEntries map[string]content, replicatedTime, restorableTime time.Time) {
+// of restorableTime or later only if it had several ranges, and its unsaved copy has the tokens of replicatedTime.
+func (c *cluster) checkRecoveredLedgers(ledgers *ledgerWorkload, unsavedEntries map[string]content, isSplit map[string]bool, replicatedTime, restorableTime time.Time) {
 	for _, model := range ledgers.listLedgers() {
 		observed := c.fetchContent(model.name)
 		firstIndex := max(model.deletionIndex, model.findAcknowledgedIndex(replicatedTime))
-		if strings.HasPrefix(string(unsavedEntries[model.name]), string(model.states[firstIndex].content)) {
+		if isSplit[model.name] && strings.HasPrefix(string(unsavedEntries[model.name]), string(model.states[firstIndex].content)) {
 			firstIndex = min(firstIndex, max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime)))
 		}
 		c.requireContent("recovered database "+model.name, observed, model.states[firstIndex:])
