@@ -6,9 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
 )
+
+// storeProbeTimeout bounds the requests to another store while that of the Setting is valid. An outdated flag can name a silent one.
+const storeProbeTimeout = 2 * time.Second
 
 // DiscoverSetting serves the survivor of a forced recovery, which may have missed a change of the store, and has no system range
 // to ask. If the store of the command line or of the Setting has a later epoch, this process continues with that one. It fails if the
@@ -26,8 +30,14 @@ func (c *ClusterStore) DiscoverSetting(ctx context.Context) error {
 		return nil
 	}
 	for _, url := range []string{c.getFlagURL(), known.NextURL, known.URL} {
+		probeContext, cancel := ctx, context.CancelFunc(func() {})
+		if err == nil {
+			probeContext, cancel = context.WithTimeout(ctx, storeProbeTimeout)
+		}
+		later, isFound := c.findLaterSetting(probeContext, known, url)
+		cancel()
 		// A copy of a store that still has its epoch is the target of a refused change. An abandoned store has another identity.
-		if later, isFound := c.findLaterSetting(ctx, known, url); isFound && (err != nil || !hasCommonID(later.StoreIDs, known.StoreIDs)) {
+		if isFound && (err != nil || !hasCommonID(later.StoreIDs, known.StoreIDs)) {
 			c.discovered.Store(&later)
 			return nil
 		}

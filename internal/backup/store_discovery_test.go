@@ -1,7 +1,9 @@
 package backup
 
 import (
+	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -31,4 +33,26 @@ func TestSurvivorUsesNoFormerStore(t *testing.T) {
 			require.Equal(t, expected, discovered)
 		}
 	}
+}
+
+func TestSilentStoreOfTheFlagLeavesTimeForTheCurrentOne(t *testing.T) {
+	t.Parallel()
+	f, _ := newSettingFixture(t)
+	next := t.TempDir()
+	require.NoError(t, f.setStore(next, ChangeByAbandoning))
+	f.runSteps(4)
+	config := *f.coordinator.flags
+	config.OpenStore = func(ctx context.Context, url string) (*Store, error) {
+		if url == next {
+			return f.coordinator.flags.OpenStore(ctx, url)
+		}
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	survivor := NewClusterStore(config, "first", f.source)
+	survivor.storesByURL.Clear()
+	require.NoError(t, survivor.DiscoverSetting(ctx))
+	require.NoError(t, ctx.Err())
 }

@@ -98,20 +98,25 @@ func (n *node) handlePrepareRecovery(ctx context.Context, plan *recovery.Plan) (
 	case plan.Version > mvcc.MaxVersion/2:
 		err = fmt.Errorf("the recovery would continue at version %d, above the limit of %d; check the storage nodes' wall clocks", plan.Version, mvcc.MaxVersion/2)
 	default:
-		if _, err = n.prepareSteps(ctx, plan.ListSteps(n.id)); err == nil {
-			err = n.verifySources(ctx, plan.ListSteps(n.id))
+		if err = n.verifySources(ctx, plan.ListSteps(n.id)); err == nil {
+			_, err = n.prepareSteps(ctx, plan.ListSteps(n.id))
 		}
 	}
 	return control.None{}, err
 }
 
-// verifySources reads the rows of the replicas that steps take for intact, for up to sourceVerificationTimeout. It fails if it finds
+// verifySources reads the rows of the copies that steps take for intact, for up to sourceVerificationTimeout. It fails if it finds
 // corruption that the next survey will report.
 func (n *node) verifySources(ctx context.Context, steps []recovery.Step) error {
-	ctx, cancel := context.WithTimeout(ctx, sourceVerificationTimeout)
+	readContext, cancel := context.WithTimeout(ctx, sourceVerificationTimeout)
 	defer cancel()
 	for _, step := range steps {
-		if step.Source.IsReplica() && n.hasCorruptRow(ctx, step.Span) && (n.store.IsDamaged(step.Span) || !n.store.IsDamaged(keys.ClusterSpan)) {
+		if step.Source.IsCheckpoint {
+			readError, err := awaitResult(ctx, func(done func(error)) { n.store.VerifyCheckpoint(readContext, step.Span, done) })
+			if err := errors.Join(err, readError); err != nil {
+				return fmt.Errorf("node %d cannot read its checkpoint of range %d; repeat the command: %w", n.id, step.Source.RangeID, err)
+			}
+		} else if step.Source.IsReplica() && n.hasCorruptRow(readContext, step.Span) && (n.store.IsDamaged(step.Span) || !n.store.IsDamaged(keys.ClusterSpan)) {
 			return fmt.Errorf("node %d has found a corrupt block in range %d; repeat the command", n.id, step.Source.RangeID)
 		}
 	}

@@ -141,6 +141,30 @@ func (n *node) fetchSettings(ctx context.Context, member membership.Member) {
 	}
 }
 
+// watchLostRecord covers a partition that separates no replicas of this node's ranges. The store witness checks while a peer is down.
+func (n *node) watchLostRecord(ctx context.Context) {
+	for n.config.Backup.Store != nil {
+		select {
+		case <-ctx.Done():
+			return
+		case <-clock.AfterAligned(witnessInterval):
+		}
+		lostNodeIDs := clusterconfig.RecoveryKey.Get(n.getRecord().Settings).LostNodeIDs
+		if hasUnreachableMember(n.gossip.GetView(), lostNodeIDs) && !n.isPeerDown() {
+			checkContext, cancel := context.WithTimeout(ctx, control.CallTimeout)
+			_ = n.checkLostRecord(checkContext) // The next iteration repeats it.
+			cancel()
+		}
+	}
+}
+
+// hasUnreachableMember reports whether a member that could recover this node's ranges is down.
+func hasUnreachableMember(view *membership.View, lostNodeIDs []kv.NodeID) bool {
+	return slices.ContainsFunc(view.Members, func(member membership.Member) bool {
+		return !member.IsLive && !member.IsReplaced && !member.IsDraining && !slices.Contains(lostNodeIDs, member.NodeID)
+	})
+}
+
 // checkLostRecord fences this node if the backup store lists it as lost. The node keeps its data directory until a survivor refuses
 // it, because the survivors may be lost too.
 func (n *node) checkLostRecord(ctx context.Context) error {

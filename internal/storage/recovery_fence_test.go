@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/membership"
 	"github.com/baltra/baltradb/internal/recovery"
 )
 
@@ -29,4 +30,10 @@ func TestFenceFollowsTheRecoveryVersion(t *testing.T) {
 		n.updateFence(&record)
 		require.Equal(t, test.expected, *n.fencedSpans.Load(), name)
 	}
+}
+
+func TestOnlyAPossibleSurvivorCountsAsUnreachable(t *testing.T) {
+	view := &membership.View{Members: []membership.Member{{NodeID: 1, IsLive: true}, {NodeID: 2, IsReplaced: true}, {NodeID: 3, IsDraining: true}, {NodeID: 4}}}
+	require.True(t, hasUnreachableMember(view, nil))
+	require.False(t, hasUnreachableMember(view, []kv.NodeID{4}))
 }

@@ -38,6 +38,7 @@ func (n *node) startRecovery(ctx context.Context) {
 	findLeaderProcedure.HandleRange(n.mux, n.handleFindLeader)
 	n.background.Go(func() { n.followRecoveryState(ctx) })
 	n.background.Go(func() { n.watchForPauses(ctx) })
+	n.background.Go(func() { n.watchLostRecord(ctx) })
 }
 
 func (n *node) handleStoreRecovery(_ context.Context, plan *recovery.Plan) (control.None, error) {

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -26,6 +28,9 @@ type Checkpoint struct {
 	// SalvageVersion is that of the one plan that reads a quarantined checkpoint nevertheless, or zero.
 	SalvageVersion kv.Version `json:",omitzero"`
 }
+
+// errCorruptCheckpoint is no failure of the engine, so the node stays in service.
+var errCorruptCheckpoint = errors.New("corrupt checkpoint")
 
 var checkpointPrefix = []byte{'a', checkpointKind}
 
@@ -119,12 +124,17 @@ func (s *Store) quarantineCheckpoints(damage *engine.Damage) error {
 		if errors.Is(statError, os.ErrNotExist) || !slices.ContainsFunc(damage.ListClusterSpans(), checkpoint.Descriptor.Span.Overlaps) {
 			continue
 		}
-		s.config.Logger.Error("a checkpoint is corrupt, so no recovery will read it", "directory", checkpoint.Name)
-		checkpoint.IsQuarantined = true
-		encoded, encodeError := json.Marshal(checkpoint)
+		encoded, encodeError := s.markQuarantined(checkpoint)
 		err = errors.Join(err, encodeError, s.applier.batch.Set(checkpoint.makeKey(), encoded, nil))
 	}
 	return err
+}
+
+// markQuarantined returns the record that the caller must store.
+func (s *Store) markQuarantined(checkpoint *Checkpoint) ([]byte, error) {
+	s.config.Logger.Error("a checkpoint is corrupt, so no recovery will read it", "directory", checkpoint.Name)
+	checkpoint.IsQuarantined = true
+	return json.Marshal(checkpoint)
 }
 
 // DeleteCheckpoint requires that each key of checkpoint has a newer copy.
@@ -139,6 +149,15 @@ func (s *Store) DeleteCheckpoint(checkpoint *Checkpoint) error {
 
 // readCheckpoint calls read with the newest checkpoint that contains span, if there is one.
 func (s *Store) readCheckpoint(span keys.Span, read func(*Checkpoint, pebble.Reader) error) error {
+	newest, err := s.findNewestCheckpoint(span)
+	if newest == nil {
+		return err
+	}
+	return s.openCheckpoint(newest, func(reader pebble.Reader) error { return read(newest, reader) })
+}
+
+// findNewestCheckpoint returns nil if no checkpoint contains span.
+func (s *Store) findNewestCheckpoint(span keys.Span) (*Checkpoint, error) {
 	checkpoints, err := s.ListCheckpoints()
 	newest := &Checkpoint{Copy: recovery.Copy{Descriptor: new(kv.RangeDescriptor)}}
 	for _, checkpoint := range checkpoints {
@@ -147,18 +166,48 @@ func (s *Store) readCheckpoint(span keys.Span, read func(*Checkpoint, pebble.Rea
 		}
 	}
 	if err != nil || newest.Name == "" {
-		return err
+		return nil, err
 	}
-	return s.openCheckpoint(newest, func(reader pebble.Reader) error { return read(newest, reader) })
+	return newest, nil
 }
 
 func (s *Store) openCheckpoint(checkpoint *Checkpoint, read func(pebble.Reader) error) error {
 	path, _ := s.getCheckpointPaths(checkpoint)
-	database, err := pebble.Open(path, &pebble.Options{FS: s.config.Engine.FS, ReadOnly: true})
-	if err != nil {
-		return err
+	// The default listener ends the process. The failed read returns the same error.
+	listener := &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
+	database, err := pebble.Open(path, &pebble.Options{FS: s.config.Engine.FS, ReadOnly: true, EventListener: listener})
+	isCorrupt := pebble.IsCorruptionError(err)
+	if err == nil {
+		readError := read(database)
+		isCorrupt, err = pebble.IsCorruptionError(readError), errors.Join(readError, database.Close())
 	}
-	return errors.Join(read(database), database.Close())
+	if isCorrupt {
+		return fmt.Errorf("%w in %s: %w", errCorruptCheckpoint, checkpoint.Name, err)
+	}
+	return err
+}
+
+// VerifyCheckpoint reads the keys of span from its newest checkpoint while ctx lasts, on the store's loop. It quarantines a corrupt
+// checkpoint and passes an error to done, so it must precede the storage of a plan with that source.
+func (s *Store) VerifyCheckpoint(ctx context.Context, span keys.Span, done func(error)) {
+	s.postRecoveryTask(done, func() error {
+		checkpoint, err := s.findNewestCheckpoint(span)
+		if checkpoint == nil {
+			return err
+		}
+		err = s.openCheckpoint(checkpoint, func(reader pebble.Reader) error {
+			storedSpans, err := listStoredSpans(reader, keys.ReplicatedSpaces, span)
+			for index := 0; err == nil && index < len(storedSpans); index++ {
+				err = scanSpan(reader, storedSpans[index], func(_, _ []byte) bool { return ctx.Err() == nil })
+			}
+			return err
+		})
+		if !errors.Is(err, errCorruptCheckpoint) {
+			return err
+		}
+		encoded, encodeError := s.markQuarantined(checkpoint)
+		return errors.Join(err, encodeError, s.config.Engine.SetDurably(checkpoint.makeKey(), encoded))
+	})
 }
 
 // loadCheckpoint writes the keys of span from its newest checkpoint, and returns their state. That is nil without a checkpoint.
@@ -167,7 +216,9 @@ func (s *Store) loadCheckpoint(span keys.Span) (applicationState []byte, err err
 		applicationState = checkpoint.ApplicationState
 		storedSpans, err := listStoredSpans(reader, keys.ReplicatedSpaces, span)
 		for _, stored := range storedSpans {
-			err = errors.Join(err, s.copyStoredSpan(reader, stored))
+			if err == nil {
+				err = s.copyStoredSpan(reader, stored)
+			}
 		}
 		return err
 	})
@@ -184,5 +235,5 @@ func (s *Store) copyStoredSpan(reader pebble.Reader, stored keys.Span) (err erro
 		}
 		return err == nil
 	})
-	return errors.Join(err, scanError)
+	return cmp.Or(err, scanError)
 }

@@ -163,7 +163,7 @@ func (s *Store) RecoverSpans(request Recovery, done func(error)) {
 		if request.progress.Version != request.Plan.Version {
 			request.progress = recoveryProgress{Version: request.Plan.Version}
 		}
-		for s.checkError(err) {
+		for !errors.Is(err, errCorruptCheckpoint) && s.checkError(err) {
 			pending := request.listPendingSteps(s.config.NodeID, keys.ClusterSpan)
 			if len(pending) == 0 {
 				return nil

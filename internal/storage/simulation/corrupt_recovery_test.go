@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/recovery"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 func TestForcedRecoveryKeepsACheckpointOfAQuarantinedReplica(t *testing.T) {
@@ -74,6 +76,51 @@ func TestForcedRecoveryKeepsTheIntactKeysOfACorruptReplica(t *testing.T) {
 			require.Equal(t, index != corruptRowIndex, step.Source.IsReplica(), "row %d, isPatched %v", index, isPatched)
 		}
 	}
+}
+
+func TestForcedRecoverySurvivesAnUnknownCorruptBlock(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	c.nodes[0].crash()
+	c.nodes[1].crash()
+	survivor := c.nodes[2]
+	survivor.corruptAndReadRow(corruptRowIndex)
+	c.runFor(5 * time.Second)
+	plan := c.makePlan(c.surveyNodes(survivor.id))
+	survivor.corruptRow((corruptRowIndex + fillerRowCount) / 2)
+	c.applyPlan(survivor, plan)
+	require.True(t, survivor.store.IsServing())
+	require.NoError(t, survivor.readRow(0))
+}
+
+func TestCorruptCheckpointIsQuarantinedBeforeAPlan(t *testing.T) {
+	c := newCheckpointCluster(t, false)
+	survivor := c.nodes[2]
+	plan := c.makePlan(c.surveyNodes(3, 4))
+	checkpoints, err := survivor.store.ListCheckpoints()
+	require.NoError(t, err)
+	directory := survivor.memory.PathJoin(survivor.engine.Directory, checkpoints[0].Name)
+	names, err := survivor.memory.List(directory)
+	require.NoError(t, err)
+	_, value := makeFillerRow(corruptRowIndex)
+	for _, name := range names {
+		data, _ := survivor.memory.UnsafeGetFileDataBuffer(survivor.memory.PathJoin(directory, name))
+		if offset := bytes.Index(data, value[100:120]); offset >= 0 {
+			data[offset] ^= 1
+		}
+	}
+	requireCorruption := func(start func(done func(error))) {
+		var results []error
+		start(func(err error) { results = append(results, err) })
+		c.waitUntil(settleTimeout, "the task has ended", func() bool { return len(results) > 0 })
+		require.ErrorContains(t, results[0], "corrupt checkpoint")
+		require.True(t, survivor.store.IsServing())
+	}
+	step := plan.Steps[slices.IndexFunc(plan.Steps, func(step recovery.Step) bool { return step.Source.IsCheckpoint })]
+	plan.Steps = []recovery.Step{step}
+	requireCorruption(func(done func(error)) { survivor.store.RecoverSpans(replica.Recovery{Plan: plan}, done) })
+	requireCorruption(func(done func(error)) { survivor.store.VerifyCheckpoint(t.Context(), step.Span, done) })
+	_, err = recovery.MakePlan(c.surveyNodes(3, 4))
+	require.ErrorContains(t, err, "no replica of key")
 }
 
 func TestForcedRecoverySalvagesTheRowsOutsideACorruptBlock(t *testing.T) {

@@ -1,13 +1,9 @@
-"""A corrupt block in a checkpoint makes the only survivor exit during `range recover`, and after each restart.
+"""The only survivor keeps running during `range recover`, if its checkpoint has a corrupt block.
 
 A node is down while a range splits, and keeps a right side's only copy in store/checkpoint-*. One bit of a row is flipped in each of its tables that has the row.
-The survey offers the checkpoint, the plan is stored, and the node exits with Pebble's "on-disk corruption" as it loads it. It resumes the plan at each start and exits again, so the
-recovery never ends although the backup has the database, and the ranges that need this node for their majority have no leader.
 
-Promise (docs/operations.md, Recover lost ranges; docs/replication.md, Corrupt tables): the survivors finish a plan, a corrupt
-checkpoint is logged and not read, and only the requests that read a corrupt block fail.
-Cause: Store.readCheckpoint (internal/storage/replica/checkpoints.go) opens Pebble without an EventListener, whose default DataCorruption calls os.Exit.
-Nothing verifies a checkpoint's tables before the plan is stored. CONTROL=1 flips no bit.
+Promise (docs/operations.md, Recover lost ranges; docs/replication.md, Corrupt tables): a corrupt checkpoint is logged and not read, and only the
+requests that read a corrupt block fail. CONTROL=1 flips no bit.
 """
 import base64
 import glob
