@@ -101,8 +101,6 @@ type Statement struct {
 	IsReadOnly bool
 	// IsReplayable is set if the caller can execute the transaction again after 40P01.
 	IsReplayable bool
-	// KeepsSnapshot is set for a query or a fetch beside an open cursor. It has no effect once the transaction has written or locked a row.
-	KeepsSnapshot bool
 	// SharesCatalog makes Txn.ShareSpan lock even in a transaction that is not Interactive.
 	SharesCatalog bool
 	// AdoptSchema, if set, is called in place of failing with ErrSchemaChanged, and returns the schema version to continue

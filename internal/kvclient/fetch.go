@@ -130,7 +130,6 @@ func isRestrictionTimeout(err error) bool {
 // fetchSome answers a prefix of reads, which may be empty.
 func (c *readCall) fetchSome(ctx context.Context, reads []kv.Read) (results []kv.Result, err error) {
 	t := c.txn
-	t.dropLostLocks()
 	if err := t.prepareLocks(ctx, c.Lock.LocksRows()); err != nil {
 		return nil, err
 	}
@@ -152,12 +151,9 @@ func (c *readCall) fetchSome(ctx context.Context, reads []kv.Read) (results []kv
 	isOneRange := home.bounds.ContainsSpan(keys.RelativeSpan)
 	c.deriver.LocksReads = t.LocksReads()
 	if (c.deriver.LocksReads || c.Lock.LocksRows()) && (t.snapshot == 0 || c.Lock.SkipsLocked() || !t.isLocked(reads, &c.deriver)) {
-		switch {
-		case t.keepsSnapshot() && c.Lock == kv.LockNone:
-			results, err = c.readAndLockAtSnapshot(ctx, home, reads)
-		case isOneRange:
+		if isOneRange {
 			results, err = c.readAndLockAtHome(ctx, reads)
-		default:
+		} else {
 			results, err = c.readAndLockAcrossRanges(ctx, home, reads)
 		}
 		t.recordLockedScans(reads, results, &c.deriver)

@@ -72,7 +72,7 @@ func (u *unlockedReader) tryDropReadLocks() bool {
 func (u *unlockedReader) shouldAdvanceBefore(reads []kv.Read) bool {
 	t := u.txn
 	keepsSnapshot := t.locks.hasLostReadLocks || u.needsLatest && !t.locks.needsReadLocks()
-	return keepsSnapshot && t.snapshot != 0 && !u.hasStatementSnapshot && (!u.isOutdated || u.needsLatest) && !reads[0].IsContinued && !t.keepsSnapshot()
+	return keepsSnapshot && t.snapshot != 0 && !u.hasStatementSnapshot && (!u.isOutdated || u.needsLatest) && !reads[0].IsContinued
 }
 
 // isOutdatedError reports whether err states that the transaction's reads or its schema do not hold at the latest snapshot.

@@ -317,32 +317,24 @@ func (t *txn) advanceSnapshot(ctx context.Context) error {
 
 // refresh takes a new snapshot from home, and verifies in every range that the reads hold until then.
 func (t *txn) refresh(ctx context.Context) error {
-	snapshot, err := t.validateChecks(ctx, t.reads.checks)
+	groups, err := t.database.groupChecks(ctx, t.reads.checks)
 	if err != nil {
 		return err
 	}
-	t.snapshot, t.isProvisional, t.mayBeStale, t.dependency = snapshot, false, false, 0
-	t.reads.markValidated()
-	return nil
-}
-
-// validateChecks returns the latest snapshot, if checks hold until then.
-func (t *txn) validateChecks(ctx context.Context, checks []message.Check) (snapshot kv.Version, _ error) {
-	groups, err := t.database.groupChecks(ctx, checks)
-	if err != nil {
-		return 0, err
-	}
+	var snapshot kv.Version
 	for _, group := range groups {
 		var response message.Response
 		request := message.Request{Body: &message.Refresh{Checks: group.checks, Version: snapshot}, Snapshot: t.snapshot}
 		if err := t.call(ctx, group.clusterKey, &request, &response); err != nil {
-			return 0, err
+			return err
 		}
 		if snapshot == 0 {
 			snapshot = response.Version
 		}
 	}
-	return snapshot, nil
+	t.snapshot, t.isProvisional, t.mayBeStale, t.dependency = snapshot, false, false, 0
+	t.reads.markValidated()
+	return nil
 }
 
 // SetSchemaVersion implements kv.Txn.

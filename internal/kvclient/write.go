@@ -112,7 +112,7 @@ func (t *txn) confirmSnapshot(ctx context.Context) error {
 			if err := t.prepareLocks(ctx, false); err != nil {
 				return err
 			}
-			_, err := t.acquireReadLocks(ctx, nil)
+			_, err := t.acquire(ctx, &message.Acquire{}, nil, kv.LockNone)
 			return err
 		}
 		if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Read{}, Snapshot: t.snapshot}, new(message.Response)); err != nil {

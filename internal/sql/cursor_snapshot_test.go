@@ -20,23 +20,6 @@ func fetchRowCount(t *testing.T, connection *sqltest.Connection, fetch string) i
 	return len(results[0].Rows)
 }
 
-func TestCursorKeepsSnapshotOfDeclaration(t *testing.T) {
-	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
-		for _, between := range []string{"SELECT", "FETCH 10 FROM items", "SELECT count(*) FROM other"} {
-			reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT * FROM item ORDER BY id")
-			writer.Run("INSERT INTO item VALUES (6000)")
-			fetchedCount := fetchRowCount(t, reader, "FETCH 10 FROM items")
-			writer.Run("INSERT INTO item VALUES (6001)")
-			if rowCount := fetchRowCount(t, reader, between); rowCount > 1 {
-				fetchedCount += rowCount
-			}
-			require.Equal(t, 5000, fetchedCount+fetchRowCount(t, reader, "FETCH ALL FROM items"), between)
-			reader.Run("COMMIT")
-			writer.Run("DELETE FROM item WHERE id > 5000")
-		}
-	})
-}
-
 func TestBlockLocksTheRowsOfItsCursor(t *testing.T) {
 	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
 		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT price FROM item WHERE id <= 2")
@@ -49,21 +32,12 @@ func TestBlockLocksTheRowsOfItsCursor(t *testing.T) {
 	})
 }
 
-func TestBlockCannotWriteAfterFetchingChangedRow(t *testing.T) {
-	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
-		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT price FROM item WHERE id <= 2")
-		writer.Run("UPDATE item SET price = 2 WHERE id = 1")
-		require.Equal(t, "1", reader.Run("FETCH 1 FROM items"))
-		require.Equal(t, "40001", reader.TryRun("UPDATE item SET price = 1 + 10 WHERE id = 1"))
-	})
-}
-
-func TestBlockSeesLatestCommitsAfterClosingCursor(t *testing.T) {
+func TestQueryBesideCursorSeesLatestCommits(t *testing.T) {
 	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
 		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT * FROM item; FETCH 1 FROM items")
 		writer.Run("UPDATE other SET id = 2")
-		reader.Run("CLOSE items")
 		require.Equal(t, "2", reader.Run("SELECT id FROM other"))
+		reader.Run("UPDATE other SET id = id + 1; COMMIT")
 	})
 }
 

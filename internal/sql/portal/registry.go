@@ -264,11 +264,6 @@ func (r *Registry) TakeUnstarted(excluded *Portal) []*Portal {
 	})
 }
 
-// HasOpenScan reports whether Portal.IsOpenScan holds for a portal.
-func (r *Registry) HasOpenScan() bool {
-	return len(r.listPortals((*Portal).IsOpenScan)) > 0
-}
-
 // IsOpenScan reports whether p is a query of tables that has rows left to compute, and that can neither write nor lock a row.
 func (p *Portal) IsOpenScan() bool {
 	compiled := p.Compiled

@@ -27,7 +27,6 @@ func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.St
 	}
 	r.retryScope.isStatementReadOnly = compiled != nil && !compiled.ModifiesData && !compiled.CanWrite && !compiled.LocksRows
 	r.storage.statement.SharesCatalog = r.storage.sharesCatalog && r.storage.Txn != nil
-	r.storage.statement.KeepsSnapshot = r.keepsSnapshot(source)
 	if r.retryScope.isRestarted && compiled != nil {
 		// Otherwise frequent DDL on other tables would restart a long statement without end.
 		r.storage.statement.AdoptSchema = r.storage.adoptSchema

@@ -1,6 +1,6 @@
 """In PostgreSQL, a cursor omits the rows that are committed after its DECLARE. That of a block that has written returns them (README.md).
 
-The control's block does not write.
+The control's block is READ ONLY.
 """
 from cluster import Cluster, IS_CONTROL, run_case
 
@@ -10,7 +10,7 @@ def check():
         cluster.create_database("shop")
         reader, writer = cluster.connect("shop"), cluster.connect("shop")
         writer.execute("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1); CREATE TABLE job (id int)")
-        reader.execute("BEGIN")
+        reader.execute("BEGIN READ ONLY" if IS_CONTROL else "BEGIN")
         if not IS_CONTROL:
             reader.execute("INSERT INTO job VALUES (1)")
         reader.execute("DECLARE items CURSOR FOR SELECT id FROM item")

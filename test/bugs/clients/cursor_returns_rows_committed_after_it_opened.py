@@ -1,4 +1,4 @@
-"""A cursor in a block that has only read keeps its snapshot (docs/transactions.md).
+"""In PostgreSQL, a cursor omits the rows that are committed after it opened. That of a block that has only read returns them (README.md).
 
 A job inserts one renewal per row through a second connection, and must not fetch its own renewals. The control's block is READ ONLY.
 """
