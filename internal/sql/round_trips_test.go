@@ -77,12 +77,17 @@ func TestStatefulCallKeepsBatchesThatItCannotAffect(t *testing.T) {
 		CREATE FUNCTION has_accounts() RETURNS boolean STABLE LANGUAGE plpgsql AS 'BEGIN RETURN true OR count_accounts() > 0; END';
 		CREATE FUNCTION get_limit() RETURNS int STABLE LANGUAGE plpgsql AS $$BEGIN RETURN current_setting('app.user_id')::int; END$$;
 		CREATE FUNCTION audit_item(id int) RETURNS int LANGUAGE plpgsql AS $$BEGIN RETURN set_config('audit.id', id::text, true); END$$;
+		CREATE SEQUENCE counter;
 		SET app.user_id = 1`, rowCount))
 	for _, statement := range []string{
 		"UPDATE item SET price = get_price(id) WHERE created_at < now() + interval '1 day' AND id >= get_limit()",
 		"UPDATE item SET price = 1 WHERE has_accounts()",
 		"WITH s AS (SELECT set_config('app.user_id', '1', true)) INSERT INTO archive SELECT id FROM item, s ON CONFLICT DO NOTHING",
 		"WITH s AS (SELECT pg_advisory_xact_lock(1)) UPDATE item SET price = 2 FROM s",
+		"UPDATE item SET price = 3 WHERE price <> (SELECT -count_accounts())",
+		"UPDATE item SET price = 4 FROM set_config('app.user_id', '1', true)",
+		"WITH i AS (INSERT INTO archive SELECT -id FROM item ON CONFLICT DO NOTHING RETURNING id) SELECT setval('counter', -min(id)) FROM i",
+		"WITH i AS (INSERT INTO archive SELECT id FROM item ON CONFLICT DO NOTHING RETURNING id) SELECT setval('counter', (SELECT max(id) FROM i))",
 		"SELECT audit_item(id) FROM item i WHERE NOT EXISTS (SELECT FROM item WHERE price = -i.id AND id >= get_limit())",
 	} {
 		sender.matchCount.Store(0)

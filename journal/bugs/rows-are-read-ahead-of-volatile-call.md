@@ -12,7 +12,7 @@ the batch. A hash join could buffer a volatile outer input, and storage tested a
 no volatile expression is evaluated ahead. A stable one is, unless a call can change a run-time parameter or the catalog (`ChangesStableValues`), because it reads one savepoint.
 That flag is also set if a `STABLE` function or a domain's check reaches `set_config`, a write, or a volatile read of a table that the statement can write. It also keeps the planner from
 testing a stable branch of an `OR` only once. The binder finds these effects by the names in function bodies, and follows views, policies, checks, defaults and triggers.
-Calls in a common table without `FROM` stop counting once it has its row.
+Calls in a common table without `FROM` stop counting once it has its row, as do [other single calls](single-stateful-call-ends-batches.md).
 
 **Rejected.** Single rows throughout such a statement. `SELECT f(a.id) FROM a JOIN b ...` would take a round trip per row, because functions are volatile by default.
 The first version evaluated only immutable expressions ahead, and considered only direct calls. A tester (a model) showed that a write of 20,000 rows with a filter on `now()` then

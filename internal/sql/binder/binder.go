@@ -52,6 +52,8 @@ type Binder struct {
 	startCounters plan.ColumnSet
 	// correlatedTables lists the correlated common tables that depend on no start counter.
 	correlatedTables []*commonTableEntry
+	// repeatedCalls lists the stateful calls that can run more than once in an execution.
+	repeatedCalls []*builtins.Call
 	// subquerySyntax has the syntax tree of the query of each subquery expression.
 	subquerySyntax map[*plan.Subquery]*pg.Node
 	// operatorSchemaName qualifies the innermost operator that is being bound, or is empty.

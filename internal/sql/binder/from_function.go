@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -43,7 +44,7 @@ func (b *Binder) bindFromFunctions(s *scope, node *pg.RangeFunction) (*plan.Sour
 		items[0].definitions = node.Coldeflist
 	}
 	source := &plan.Source{Kind: plan.SourceFunction, Ordinality: node.Ordinality, Lateral: node.Lateral}
-	isScalar := false
+	isScalar, callCount := false, len(b.repeatedCalls)
 	for _, item := range items {
 		definitions := b.bindColumnDefinitions(item.definitions)
 		function := plan.TableFunction{Expr: b.bindTableFunction(s, item.node, definitions), Definitions: definitions}
@@ -73,6 +74,10 @@ func (b *Binder) bindFromFunctions(s *scope, node *pg.RangeFunction) (*plan.Sour
 		if len(source.OuterColumns) > 0 && len(function.Expr.CollectColumns()) == 0 && function.Expr.IsVolatile() {
 			b.failUnsupported("a volatile function beside a lateral function in ROWS FROM")
 		}
+	}
+	if function := &source.Functions[0]; s.parent == nil && len(items) == 1 && source.OuterColumns.IsEmpty() &&
+		function.Expr.Kind == plan.ExprCall && function.Expr.Call.Function.Kind != builtins.KindSetReturning {
+		function.HasSingleCalls = b.truncateRepeatedCalls(callCount)
 	}
 	if node.Ordinality {
 		source.Columns = append(source.Columns, b.NewRegister(plan.Column{Name: "ordinality", Type: types.Int8}))

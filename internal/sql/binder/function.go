@@ -57,7 +57,7 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 	}
 	b.recordVolatility(s, call.Function.Volatility)
 	if plan.IsStateful(call.Function) {
-		b.HasStatefulCalls, b.RepeatsStatefulCalls = true, true
+		b.HasStatefulCalls, b.RepeatsStatefulCalls, b.repeatedCalls = true, true, append(b.repeatedCalls, call)
 		b.ChangesStableValues = b.ChangesStableValues || plan.IsSettingFunction(call.Function.Name)
 	}
 	if site.Name == "currval" || site.Name == "lastval" {

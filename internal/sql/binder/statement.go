@@ -36,6 +36,7 @@ func (b *Binder) BindTopLevel(node *pg.Node) *plan.Statement {
 	}
 	b.resolveUnknownTargets(query)
 	b.checkParameterTypes()
+	b.exemptResultCalls(query)
 	b.recordRoutineEffects()
 	b.addCommonTableRestarts()
 	for _, target := range query.Targets {

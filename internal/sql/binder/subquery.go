@@ -13,11 +13,14 @@ func (b *Binder) newSubqueryExpr(s *scope, kind plan.SubqueryKind, link *pg.SubL
 	if s.permissions&forbidSubquery != 0 {
 		b.failf(sqlstate.FeatureNotSupported, "cannot use subquery in %s", getSingularClauseName(s.clause))
 	}
-	location := b.location
+	location, callCount := b.location, len(b.repeatedCalls)
 	query := b.bindStatement(s, link.Subselect)
 	b.location = location
 	subquery := &plan.Subquery{Kind: kind, Query: query, HasStartDependency: b.addStartDependency(s, query)}
 	subquery.Dependencies = query.OuterColumns.ToSlice()
+	if kind == plan.SubqueryScalar && len(subquery.Dependencies) == 0 && !s.isInRecursiveWith() {
+		subquery.HasSingleCalls = b.truncateRepeatedCalls(callCount)
+	}
 	subquery.RepeatsStableCalls = query.CallsStableRoutine && !query.OuterColumns.Subtract(b.startCounters).IsSubsetOf(s.query.OuterColumns)
 	if b.subquerySyntax == nil {
 		b.subquerySyntax = map[*plan.Subquery]*pg.Node{}

@@ -66,7 +66,7 @@ func (b *Binder) bindCommonTable(entry *commonTableEntry) {
 		b.failUnsupported("a SEARCH or CYCLE clause")
 	}
 	entry.isBinding = true
-	enclosingPeakDepth, repeatedStatefulCalls := b.peakDepth, b.RepeatsStatefulCalls
+	enclosingPeakDepth, callCount := b.peakDepth, len(b.repeatedCalls)
 	b.peakDepth = b.depth
 	statement := node.Ctequery.GetSelectStmt()
 	switch {
@@ -82,7 +82,7 @@ func (b *Binder) bindCommonTable(entry *commonTableEntry) {
 	}
 	entry.height, b.peakDepth = b.peakDepth-b.depth, max(b.peakDepth, enclosingPeakDepth)
 	if query := table.Query; query.From == nil && query.Mutation == nil && len(query.SetFunctions) == 0 && query.OuterColumns.IsEmpty() && !entry.scope.query.Recursive {
-		b.RepeatsStatefulCalls = repeatedStatefulCalls
+		b.truncateRepeatedCalls(callCount)
 	}
 	if !b.addStartDependency(entry.scope, table.Query) && !table.Query.OuterColumns.IsEmpty() {
 		b.correlatedTables = append(b.correlatedTables, entry)

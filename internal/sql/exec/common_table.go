@@ -1,6 +1,11 @@
 package exec
 
-import "github.com/baltra/baltradb/internal/sql/plan"
+import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/types"
+)
 
 // commonTable buffers the rows of a WITH query as its scans ask for them.
 type commonTable struct {
@@ -35,7 +40,19 @@ func (e *execution) hasPendingStatefulCalls() bool {
 			return true
 		}
 	}
-	return false
+	return slices.ContainsFunc(e.singleRunCounts, func(runCount *int) bool { return *runCount != 1 })
+}
+
+// trackSingleCalls returns evaluate, whose stateful calls are pending unless it has completed exactly once.
+func (e *execution) trackSingleCalls(evaluate evaluator) evaluator {
+	runCount := new(int)
+	e.singleRunCounts = append(e.singleRunCounts, runCount)
+	e.addCloser(func() { *runCount = 0 })
+	return func() (types.Datum, error) {
+		value, err := evaluate()
+		*runCount++
+		return value, err
+	}
 }
 
 // start runs the query from its beginning, unless it has already started with the same dependencies.

@@ -60,6 +60,8 @@ type execution struct {
 	storageCost admission.Cost
 	// hasReadingCall is set when a callMemo stores the result of a call that has read from storage.
 	hasReadingCall bool
+	// singleRunCounts has the number of completed runs of each subquery and function with HasSingleCalls.
+	singleRunCounts []*int
 
 	finishers []func() error
 	closers   []func()

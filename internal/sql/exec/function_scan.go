@@ -44,6 +44,10 @@ func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
 		width := 1
 		if !function.returnsSet {
 			function.args.eager = e.compileList([]*plan.Expr{expr})
+			if definition.HasSingleCalls {
+				call := &function.args.eager.operands[0]
+				call.evaluate = e.trackSingleCalls(call.evaluate)
+			}
 		} else {
 			function.args = e.compileArguments(expr)
 			function.isInlinableSite = !definition.IsInSelectList && len(node.Functions) == 1 && node.Ordinality == 0 &&

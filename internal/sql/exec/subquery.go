@@ -42,7 +42,11 @@ func (e *execution) compileSubquery(expr *plan.Expr) evaluator {
 	var evaluate evaluator
 	switch subquery.Kind {
 	case plan.SubqueryScalar:
-		evaluate = runner.cacheValue(e.chargeResult(expr, runner.readScalar))
+		read := e.chargeResult(expr, runner.readScalar)
+		if subquery.HasSingleCalls {
+			read = e.trackSingleCalls(read)
+		}
+		evaluate = runner.cacheValue(read)
 	case plan.SubqueryExists:
 		evaluate = runner.cacheValue(e.newMatchMemo(subquery.Plan).memoizeExists(runner.readExists))
 	case plan.SubqueryArray:

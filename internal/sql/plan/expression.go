@@ -137,6 +137,8 @@ type Subquery struct {
 	HasStartDependency bool
 	// RepeatsStableCalls is set if Query reads a column of the enclosing level and has CallsStableRoutine. It then runs on every evaluation.
 	RepeatsStableCalls bool
+	// HasSingleCalls is set if Query has stateful calls that Binding.RepeatsStatefulCalls does not count.
+	HasSingleCalls bool
 	// Original, if set, is an earlier subquery of the same query with the same text and meaning.
 	Original *Subquery
 }

@@ -237,6 +237,8 @@ type TableFunction struct {
 	ExpandsRecord bool
 	// IsInSelectList lets an SQL function compute its rows as they are read.
 	IsInSelectList bool
+	// HasSingleCalls is set if Expr has stateful calls that Binding.RepeatsStatefulCalls does not count.
+	HasSingleCalls bool
 }
 
 // FrameMode is the unit of a window frame.

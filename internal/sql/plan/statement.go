@@ -106,7 +106,8 @@ type Binding struct {
 	// HasStatefulCalls is set if a called function IsStateful, or reaches such a call. Each row must then reach its consumer before
 	// a volatile expression is evaluated for the next.
 	HasStatefulCalls bool
-	// RepeatsStatefulCalls is set unless all such calls are in uncorrelated common tables without a FROM clause, which have one row.
+	// RepeatsStatefulCalls is set unless all such calls are in parts that run once: an uncorrelated common table without a FROM clause
+	// or scalar subquery, a scalar function in the top-level FROM clause, or the top-level select list of one row.
 	RepeatsStatefulCalls bool
 	// ChangesStableValues extends HasStatefulCalls to stable expressions. It is set if a call can change a run-time parameter or
 	// the catalog, or if a stable function or a domain's check reaches a stateful call.
