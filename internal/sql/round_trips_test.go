@@ -3,6 +3,7 @@ package sql_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -94,4 +95,17 @@ func TestStatefulCallKeepsBatchesThatItCannotAffect(t *testing.T) {
 		connection.Run(statement)
 		assert.Less(t, sender.matchCount.Load(), int64(rowCount/10), statement)
 	}
+}
+
+func TestCompilationReusesRoutineEffects(t *testing.T) {
+	const statementCount = 20_000
+	connection := connectThroughSender(t, &matchCountingSender{isMatch: func([]byte) bool { return false }})
+	connection.Run("CREATE FUNCTION handle(code int) RETURNS int LANGUAGE plpgsql AS 'BEGIN " + strings.Repeat("NULL; ", statementCount) + "RETURN code; END'")
+	code := 0
+	// A scan of the body allocates for each keyword.
+	allocationCount := testing.AllocsPerRun(50, func() {
+		code++
+		connection.Run(fmt.Sprintf("EXPLAIN SELECT handle(%d)", code))
+	})
+	require.Less(t, allocationCount, float64(statementCount/2))
 }

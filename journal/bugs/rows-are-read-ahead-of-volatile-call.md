@@ -19,7 +19,7 @@ The first version evaluated only immutable expressions ahead, and considered onl
 exceeded the default budget, and that a `STABLE` wrapper hid the call.
 
 **Cost.** In such a statement, a lock or a lookup above such an expression takes one round trip per row, and under `ChangesStableValues` storage does not test a filter on a stable value.
-A compilation scans the bodies of the functions that it can reach. The scan misses a name that a non-volatile function computes for `EXECUTE`, and the triggers of a referential action.
+The first compilation of a call [scans the bodies](compilation-scans-reachable-routines.md) of the functions that it can reach. The scan misses a name that a non-volatile function computes for `EXECUTE`, and the triggers of a referential action.
 
 **Tests.** `TestSQL/dml/stateful_calls`, `TestStatefulCallKeepsBatchesThatItCannotAffect`, `sql/stateful_statement_exceeds_budget`, `sql/stable_wrapper_hides_stateful_call`,
 `TestVolatileWrites`, `sql/volatile_filter_runs_before_writes`, `sql/lookahead_runs_volatile_filter_early`, `sql/merge_source_misses_earlier_inserts`

@@ -23,7 +23,10 @@ type routineEffects struct {
 	binder     *Binder
 	schemaOIDs []catalog.OID
 	isVisited  map[objectVisit]bool
+	effectSummary
+}
 
+type effectSummary struct {
 	// changesSession is set for a change of a run-time parameter or of the catalog.
 	changesSession bool
 	// isStateful is set for a write, and for a call of a built-in function that plan.IsStateful.
@@ -31,6 +34,15 @@ type routineEffects struct {
 	// readTableOIDs has the tables that are read below a volatile function, which takes a new snapshot.
 	readTableOIDs []catalog.OID
 }
+
+// cachedEffects is an entry of catalog.Catalog.RoutineEffects.
+type cachedEffects struct {
+	effectSummary
+	pathOIDs []catalog.OID
+}
+
+// maxCachedOIDCount bounds the size of a cachedEffects.
+const maxCachedOIDCount = 256
 
 type objectVisit struct {
 	oid                       catalog.OID
@@ -57,18 +69,40 @@ func (b *Binder) recordRoutineEffects() {
 	b.ChangesStableValues = b.ChangesStableValues || direct.changesSession
 }
 
-func (b *Binder) findRoutineEffects(oids []catalog.OID) (effects routineEffects) {
+// findRoutineEffects returns the union of the effects of the functions and domains in oids.
+func (b *Binder) findRoutineEffects(oids []catalog.OID) (effects effectSummary) {
 	if len(oids) == 0 {
 		return effects
 	}
-	effects.binder, effects.isVisited = b, map[objectVisit]bool{}
+	var pathOIDs []catalog.OID
 	for _, schema := range b.Options.Catalog.GetRelationSchemas(b.getSearchPath(), "") {
-		effects.addSchema(schema.OID)
+		pathOIDs = append(pathOIDs, schema.OID)
 	}
 	for _, oid := range oids {
-		effects.visitObject(objectVisit{oid: oid})
+		found := b.findObjectEffects(oid, pathOIDs)
+		effects.changesSession, effects.isStateful = effects.changesSession || found.changesSession, effects.isStateful || found.isStateful
+		effects.readTableOIDs = append(effects.readTableOIDs, found.readTableOIDs...)
 	}
 	return effects
+}
+
+// findObjectEffects scans the code that oid reaches, unless the catalog has the result for the search path pathOIDs.
+func (b *Binder) findObjectEffects(oid catalog.OID, pathOIDs []catalog.OID) effectSummary {
+	objects := b.Options.Catalog
+	entry, _ := objects.RoutineEffects.Load(oid)
+	if cached, isFound := entry.(*cachedEffects); isFound && slices.Equal(cached.pathOIDs, pathOIDs) {
+		return cached.effectSummary
+	}
+	effects := routineEffects{binder: b, schemaOIDs: slices.Clone(pathOIDs), isVisited: map[objectVisit]bool{}}
+	effects.visitObject(objectVisit{oid: oid})
+	if function := objects.GetFunction(oid); function != nil && function.Volatility == catalog.Volatile {
+		// Its calls are ordered whatever it reads.
+		effects.readTableOIDs = nil
+	}
+	if len(effects.readTableOIDs)+len(pathOIDs) <= maxCachedOIDCount {
+		objects.RoutineEffects.Store(oid, &cachedEffects{effects.effectSummary, pathOIDs})
+	}
+	return effects.effectSummary
 }
 
 func (e *routineEffects) addSchema(oid catalog.OID) {
@@ -86,7 +120,7 @@ func (e *routineEffects) visitObject(visit objectVisit) {
 	case *catalog.Function:
 		e.addSchema(object.SchemaOID)
 		// A SET clause can name schemas.
-		e.visitNames(listTokens(strings.Join(object.Settings, " ")), objectVisit{})
+		e.visitNames(e.scanNames(strings.Join(object.Settings, " ")).uses, objectVisit{})
 		e.visitBody(object, visit.isBelowVolatile)
 	case *catalog.Table:
 		e.visitTable(object, visit)
@@ -94,19 +128,16 @@ func (e *routineEffects) visitObject(visit objectVisit) {
 }
 
 func (e *routineEffects) visitBody(function *catalog.Function, isBelowVolatile bool) {
-	tokens, isVolatile := listTokens(function.Body), function.Volatility == catalog.Volatile
-	visit := objectVisit{isBelowVolatile: isBelowVolatile || isVolatile}
-	if slices.Contains(tokens, "execute") {
+	names, isVolatile := e.scanNames(function.Body), function.Volatility == catalog.Volatile
+	if names.hasExecute {
 		// A function that is not volatile can execute only a query, whose names are taken from its string literals.
 		e.changesSession = e.changesSession || isVolatile
-		tokens = append(tokens, listTokens(strings.NewReplacer("'", " ", "$", " ").Replace(function.Body))...)
+		names.uses = append(names.uses, e.scanNames(strings.NewReplacer("'", " ", "$", " ").Replace(function.Body)).uses...)
 	}
-	for i := 1; i < len(tokens) && isVolatile; i++ {
-		e.changesSession = e.changesSession || slices.Contains(statementSeparators, tokens[i-1]) && slices.Contains(utilityKeywords, tokens[i])
-		visit.isWriter = visit.isWriter || slices.Contains(writeKeywords, tokens[i])
-	}
+	visit := objectVisit{isBelowVolatile: isBelowVolatile || isVolatile, isWriter: isVolatile && names.hasWrite}
+	e.changesSession = e.changesSession || isVolatile && names.hasUtility
 	e.isStateful = e.isStateful || visit.isWriter
-	e.visitNames(tokens, visit)
+	e.visitNames(names.uses, visit)
 }
 
 // visitTable follows the code that a use of a table, a view or a domain runs.
@@ -135,30 +166,33 @@ func (e *routineEffects) visitTable(table *catalog.Table, visit objectVisit) {
 		}
 	}
 	for _, text := range texts {
-		e.visitNames(listTokens(text), visit)
+		e.visitNames(e.scanNames(text).uses, visit)
 	}
 }
 
-// visitNames visits the objects that a result of listTokens names, with the flags of visit.
-func (e *routineEffects) visitNames(tokens []string, visit objectVisit) {
+// visitNames visits the objects that uses name, with the flags of visit.
+func (e *routineEffects) visitNames(uses []nameUse, visit objectVisit) {
 	objects := e.binder.Options.Catalog
-	for i := 1; i+1 < len(tokens); i++ {
-		e.binder.Step(1 + len(e.schemaOIDs))
-		name, isCall := tokens[i], tokens[i+1] == "("
-		var oids []catalog.OID
-		if oid, isIdentity := catalog.ParseIdentity(name); isIdentity {
-			oids = append(oids, oid)
-		} else if schema := objects.FindSchema(name); schema != nil {
+	// A name is listed once, so it can precede the schema that qualifies its later use.
+	for _, use := range uses {
+		if schema := objects.FindSchema(use.name); schema != nil {
 			e.addSchema(schema.OID)
 		}
-		if isCall {
-			e.changesSession = e.changesSession || plan.IsSettingFunction(name)
-			e.isStateful = e.isStateful || plan.IsStatefulBuiltin(name)
+	}
+	for _, use := range uses {
+		e.binder.Step(1 + len(e.schemaOIDs))
+		var oids []catalog.OID
+		if oid, isIdentity := catalog.ParseIdentity(use.name); isIdentity {
+			oids = append(oids, oid)
+		}
+		if use.isCall {
+			e.changesSession = e.changesSession || plan.IsSettingFunction(use.name)
+			e.isStateful = e.isStateful || plan.IsStatefulBuiltin(use.name)
 		}
 		for _, schemaOID := range e.schemaOIDs {
-			oids = catalog.AppendDefinerOIDs(oids, objects.FindTypeInSchema(schemaOID, name))
-			if isCall {
-				for _, function := range objects.FindFunctionsInSchema(schemaOID, name) {
+			oids = catalog.AppendDefinerOIDs(oids, objects.FindTypeInSchema(schemaOID, use.name))
+			if use.isCall {
+				for _, function := range objects.FindFunctionsInSchema(schemaOID, use.name) {
 					oids = append(oids, function.OID)
 				}
 			}
@@ -169,14 +203,32 @@ func (e *routineEffects) visitNames(tokens []string, visit objectVisit) {
 	}
 }
 
-// listTokens returns the tokens of text between two empty strings. Identifiers have the form that the catalog stores.
-func listTokens(text string) []string {
-	tokens, lexer := []string{""}, parser.NewLexer(text)
-	for token := lexer.Next(); token.Kind != parser.TokenEnd; token = lexer.Next() {
+// textNames has the distinct identifiers of a text, in the form that the catalog stores, and the kinds of its statements.
+type textNames struct {
+	uses                             []nameUse
+	hasExecute, hasUtility, hasWrite bool
+}
+
+type nameUse struct {
+	name   string
+	isCall bool
+}
+
+func (e *routineEffects) scanNames(text string) (names textNames) {
+	lexer, isListed, previous := parser.NewLexer(text), map[nameUse]bool{}, ""
+	for token := lexer.Next(); token.Kind != parser.TokenEnd; {
+		e.binder.Step(1)
+		next := lexer.Next()
 		if token.Kind == parser.TokenWord || token.Kind == parser.TokenQuotedIdentifier {
 			token.Text = token.GetIdentifier()
+			names.hasUtility = names.hasUtility || slices.Contains(statementSeparators, previous) && slices.Contains(utilityKeywords, token.Text)
+			if use := (nameUse{token.Text, next.Text == "("}); !isListed[use] {
+				isListed[use], names.uses = true, append(names.uses, use)
+				names.hasExecute = names.hasExecute || use.name == "execute"
+				names.hasWrite = names.hasWrite || slices.Contains(writeKeywords, use.name)
+			}
 		}
-		tokens = append(tokens, token.Text)
+		previous, token = token.Text, next
 	}
-	return append(tokens, "")
+	return names
 }

@@ -39,6 +39,8 @@ type Catalog struct {
 
 	// PrintedExpressions belongs to package deparse. It has at most one entry for each stored expression.
 	PrintedExpressions sync.Map
+	// RoutineEffects belongs to package binder. It has at most one entry for each function and type.
+	RoutineEffects sync.Map
 }
 
 // counters is the allocation state of a catalog. It is stored as the record with OID 0.
