@@ -109,3 +109,15 @@ func TestCompilationReusesRoutineEffects(t *testing.T) {
 	})
 	require.Less(t, allocationCount, float64(statementCount/2))
 }
+
+func TestVolatileConditionLetsJoinBufferSmallTable(t *testing.T) {
+	connection := connectThroughSender(t, &matchCountingSender{isMatch: func([]byte) bool { return false }})
+	connection.Run(`CREATE TABLE event (id int PRIMARY KEY, account_id int);
+		INSERT INTO event SELECT id, id FROM generate_series(1, 20000) id;
+		CREATE FUNCTION is_active(id int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN id > 0; END'`)
+	for _, join := range []string{"JOIN", "LEFT JOIN"} {
+		results, err := connection.Exec(t.Context(), "EXPLAIN SELECT e.id FROM account a "+join+" event e ON e.account_id = a.id WHERE is_active(a.id)").ReadAll()
+		require.NoError(t, err)
+		assert.Regexp(t, `(?s)Hash\b[^J]*Scan[^\n]* on account`, fmt.Sprintf("%s", results[0].Rows), join)
+	}
+}

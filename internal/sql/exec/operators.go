@@ -91,7 +91,9 @@ func (e *execution) buildFilter(node *plan.Filter) operator {
 		return &oneTimeFilter{input: e.build(node.Input), condition: e.compile(node.Condition)}
 	}
 	o := &filter{e.build(node.Input), e, e.compile(node.Condition)}
-	if node.RowNumber != 0 {
+	if node.IsReordered {
+		o.condition = e.memoizeByRowNumber(o.condition, node.RowNumber)
+	} else if node.RowNumber != 0 {
 		evaluate, row, result := o.condition, e.newDependencyTracker([]plan.ColumnID{node.RowNumber}), types.Null
 		o.condition = func() (_ types.Datum, err error) {
 			if row.refresh() {
@@ -101,6 +103,28 @@ func (e *execution) buildFilter(node *plan.Filter) operator {
 		}
 	}
 	return o
+}
+
+// memoizeByRowNumber returns an evaluator that calls condition once for each value of the register rowNumber.
+func (e *execution) memoizeByRowNumber(condition evaluator, rowNumber plan.ColumnID) evaluator {
+	const entrySize = 40
+	var results map[int64]bool
+	e.addCloser(func() { results = nil })
+	return func() (types.Datum, error) {
+		number := e.registers[rowNumber].GetInt()
+		if isTrue, isFound := results[number]; isFound {
+			return types.NewBool(isTrue), nil
+		}
+		isTrue, err := testCondition(condition)
+		if err != nil {
+			return types.Null, err
+		}
+		if results == nil {
+			results = map[int64]bool{}
+		}
+		results[number] = isTrue
+		return types.NewBool(isTrue), e.reserve(entrySize)
+	}
 }
 
 func (o *filter) next() (bool, error) {

@@ -222,6 +222,8 @@ type Filter struct {
 	OneTime bool
 	// RowNumber, if set, is that of a Project below. Consecutive rows with the same number share one evaluation of Condition.
 	RowNumber ColumnID
+	// IsReordered extends that to all rows with the same number, which a HashRightJoin has separated.
+	IsReordered bool
 }
 
 func (n *Filter) GetStructure() Structure {

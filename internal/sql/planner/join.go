@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
@@ -403,8 +402,7 @@ func (j *joinPlanner) followsForeignKey(node plan.Node) bool {
 // tryRightHash returns the join that buffers the outer rows instead of a whole table, if that is cheaper than current.
 func (j *joinPlanner) tryRightHash(outer partialJoin, item *joinItem, filters []*plan.Expr, current path, readsWholeTable bool) path {
 	kind, isSupported := map[plan.JoinKind]plan.JoinKind{plan.JoinInner: plan.JoinInner, plan.JoinLeft: plan.JoinRight}[item.kind]
-	if !isSupported || item.source.Kind != plan.SourceTable || item.source.Table.Primary == nil || len(outer.deferredFilters) > 0 ||
-		j.HasStatefulCalls && plan.GetPlanVolatility(outer.node) == builtins.Volatile {
+	if !isSupported || item.source.Kind != plan.SourceTable || item.source.Table.Primary == nil || !j.canBufferOuter(outer, readsWholeTable) {
 		return current
 	}
 	local, correlated := splitLocalFilters(item, filters)
