@@ -66,7 +66,19 @@ func (b *Binder) recordRoutineEffects() {
 	if wrapped.changesSession || wrapped.isStateful || readsTarget || direct.isStateful && len(wrapped.readTableOIDs) > 0 {
 		b.CallsUserFunctions, b.HasStatefulCalls, b.RepeatsStatefulCalls, b.ChangesStableValues = true, true, true, true
 	}
-	b.ChangesStableValues = b.ChangesStableValues || direct.changesSession
+	b.ChangesStableValues = b.ChangesStableValues || direct.changesSession || b.findRoutineEffects(b.listEarlyTriggerFunctions()).changesSession
+}
+
+// listEarlyTriggerFunctions returns the functions of the row triggers of TargetTables that run before the statement's last row.
+func (b *Binder) listEarlyTriggerFunctions() (oids []catalog.OID) {
+	for _, table := range b.TargetTables {
+		for _, trigger := range table.Triggers {
+			if !trigger.Disabled && trigger.Type.Has(catalog.TriggerForEachRow) && trigger.Type&(catalog.TriggerBefore|catalog.TriggerInsteadOf) != 0 {
+				oids = append(oids, trigger.FunctionOID)
+			}
+		}
+	}
+	return oids
 }
 
 // findRoutineEffects returns the union of the effects of the functions and domains in oids.
