@@ -33,7 +33,9 @@ func (s *Store) SaveDiskVersion(ctx context.Context, nodeID kv.NodeID, version [
 // LoadDiskVersion returns the last value of SaveDiskVersion followed by zeros, or nil.
 func (s *Store) LoadDiskVersion(ctx context.Context, nodeID kv.NodeID) ([]byte, error) {
 	object, err := s.openRange(ctx, s.makeDiskVersionKey(nodeID), 0, diskVersionSize)
-	if err != nil {
+	if isRangeBeyondEnd(err) {
+		return nil, nil
+	} else if err != nil {
 		return nil, ignoreMissingObject(err)
 	}
 	defer object.Close()

@@ -224,7 +224,7 @@ func (r *rangeReader) Read(buffer []byte) (count int, err error) {
 		return 0, io.EOF
 	} else if r.response == nil {
 		response, err := r.source.openRange(r.ctx, r.key, r.offset, r.end-r.offset)
-		if httpError := new(awshttp.ResponseError); errors.As(err, &httpError) && httpError.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable {
+		if isRangeBeyondEnd(err) {
 			return 0, r.newTruncationError()
 		} else if err != nil {
 			return 0, err
@@ -240,6 +240,12 @@ func (r *rangeReader) Read(buffer []byte) (count int, err error) {
 		return 0, r.newTruncationError()
 	}
 	return count, err
+}
+
+// isRangeBeyondEnd reports whether S3 has refused a range that starts at or after the end of its object.
+func isRangeBeyondEnd(err error) bool {
+	httpError := new(awshttp.ResponseError)
+	return errors.As(err, &httpError) && httpError.HTTPStatusCode() == http.StatusRequestedRangeNotSatisfiable
 }
 
 func (r *rangeReader) newTruncationError() error {

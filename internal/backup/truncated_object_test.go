@@ -40,3 +40,12 @@ func TestBrokenConnectionIsNoDamage(t *testing.T) {
 	require.ErrorIs(t, err, io.ErrUnexpectedEOF)
 	require.False(t, isDamagedObject(err))
 }
+
+func TestEmptyDiskVersionCountsAsMissing(t *testing.T) {
+	store := openMockS3Store(t, func(_ int64, writer http.ResponseWriter, _ *http.Request) {
+		writer.WriteHeader(http.StatusRequestedRangeNotSatisfiable)
+	})
+	version, err := store.LoadDiskVersion(t.Context(), 1)
+	require.NoError(t, err)
+	require.Nil(t, version)
+}
