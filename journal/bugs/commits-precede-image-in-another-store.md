@@ -14,3 +14,9 @@ A change of settings gets 503 after 30 s of it.
 **Limit.** A commit does not wait before its node has read the store's identity, or while that store is unconfirmed. Nor does it wait for a cluster's first store, whose images close gaps.
 
 **Tests.** `TestCommitIsAcknowledgedAfterTheFirstImageInAnotherStore`, test/bugs/backup/commit_behind_image_of_new_store_is_late.
+
+## Open
+
+On a busy machine, test/bugs/backup/commit_behind_image_of_new_store_is_late failed in 1 of 4 runs, and in 1 of 3 on 063643c6. The insert that directly follows `set-store --abandon-former`
+returned at once, and 11 s later `backup restore` exited with 1, because the new store lacked the database. The leader probably had not learned of the change yet; that is not confirmed.
+No fix has been tried. The case is an intermittent expected failure.

@@ -19,8 +19,13 @@ After about 32 new classes have queued, classes without an unsafe pair now skip 
 - Each writing class runs its first 32 queued blocks alone, also after a crash of the leader, and all such classes of a database share the slot. A block that idles counts as 9.
 - A class with frequent unsafe pairs stays serial, as in 808e25a9, so the gains of the limit for such classes are lost.
 
-A block still loses the slot after 200 ms without a request. Payload got `40P01` in 1 of 4 runs with pauses of 350 ms, and in 2 of 24 runs on overloaded cores.
-
 **Tests.** `TestNewClassesRunOneAtATimeUnderAHighLimit`, `TestClassStaysSerialWhileItsBlocksCouldDeadlock`, `TestVaryingClassesSkipTheSerialSlot`,
 test/bugs/clients/payload_updates_get_40P01 and test/bugs/transactions/blocks_with_varying_first_statement_run_serially.
 The fix also makes test/bugs/transactions/row_waiters_delay_unrelated_block pass: its read takes 6 s in place of 20 s. [The rest](row-waiters-outlast-lock-timeout.md) is open.
+
+## Open
+
+A block still loses the slot after 200 ms without a request. Payload got `40P01` in 1 of 4 runs with pauses of 350 ms, and in 2 of 24 runs on overloaded cores.
+
+A longer timeout would hold up the other blocks behind each idle one, and was not tried. The expected failure is test/bugs/clients/payload_fails_after_client_pause.
+CI runs the client applications after the simulations, which occupy all cores.
