@@ -15,7 +15,7 @@ from store_change import set_store
 NAMES = [f"shop{index}" for index in range(24)]
 
 
-def list_saved_names(store: str, row_count: int) -> set[str]:
+def list_saved_names(store: str, row_count: int = 1) -> set[str]:
     with Cluster("--query-nodes", "1") as cluster:
         run_restore(cluster, store)
         return {name for name in NAMES if cluster.call_admin("GET", f"/v1/databases/{name}")[0] == 200
