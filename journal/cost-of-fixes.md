@@ -1,0 +1,37 @@
+# What the fixes after 063643c6 cost
+
+063643c6 and 9a8f2705 ran alternately, three times each, on an otherwise idle 32-core AMD EPYC machine. The cluster is that of `baltradb dev`, on loopback, so an added round trip costs less than in a fleet.
+Later fixes changed cursors, routines and indexes with user functions, which these workloads do not use.
+
+```sh
+baltradb workload fleet --databases 2000 --rate 10000 --duration 12s
+baltradb workload noisy --modes writes --idle 1000 --viral-rate 10000 --quiet 2s --ramp 2s --hold 6s
+baltradb workload contention --clients 32 --duration 4s \
+    --patterns '^(tpcb|payload|checkout|orm-save-uniform|orm-order-uniform|orm-transfer-uniform)$'
+```
+
+| | 063643c6 | 9a8f2705 |
+| --- | --- | --- |
+| App mix, CPU per operation in µs | 586, 499, 504 | 530, 522, 515 |
+| First query beside a viral writer and a runaway, p99 of the worst second in ms | 15.4, 7.8, 12.7 | 6.8, 7.7, 7.7 |
+| The viral writer, p99 of the worst second in ms | 23.6, 6.8, 16.6 | 28.3, 27.9, 27.4 |
+| `tpcb`, commits/s | 3,862; 4,011; 4,062 | 3,823; 4,132; 4,339 |
+| `checkout`, commits/s | 308, 347, 338 | 335, 304, 332 |
+| `checkout`, blocks with `40P01` | 0.79%, 0.84%, 0.65% | 0, 0, 0 |
+| `payload`, commits/s | 70, 77, 74 | 58, 59, 60 |
+| `orm-save-uniform`, commits/s | 1,539; 1,558; 1,617 | 1,319; 1,451; 1,441 |
+| `orm-order-uniform`, commits/s | 695, 723, 717 | 474, 494, 494 |
+| `orm-transfer-uniform`, commits/s | 1,025; 1,063; 1,058 | 818, 833, 837 |
+
+Four kinds of block lose 8 to 31% of their median rate in their first 4 s. The probable cause is the [serial start of each class](bugs/new-classes-start-under-a-high-limit.md); no run separated it from the other fixes,
+or measured the steady state. The viral writer's worst second is slower in all three runs, and its cause was not examined. The other ranges overlap, except that the first query's is lower.
+
+The files in [bugs](bugs) have the costs of single fixes, from single runs on a busy machine. The largest are these:
+
+| Fix | Cost |
+| --- | --- |
+| [Confirmation of old disks](bugs/outdated-version-confirms-rolled-back-volume.md) | After a reboot beside a silent peer, a node serves nothing until that peer returns or is replaced, or the operator passes `--accept-old-disk`. |
+| [Changes of access](bugs/recovery-undoes-change-of-access.md) | They get 503 while the backup store is unavailable. |
+| [Hidden rows](bugs/row-lock-reveals-hidden-row.md) | A write by key under a policy takes one more round trip. Updates of one row by 16 clients fell from 7,555 to 2,977 in 4 s. |
+| [Functions of indexes](bugs/index-functions-depend-on-session.md) | One more read per changed row. A `DELETE` of 10,000 rows took 0.82 s in place of 0.07 s. |
+| Confirmation of statements and passwords | One more round trip for each HTTP read, and for each cached query of a routine: 120 ms in place of 5 ms for 1,000 calls. |
