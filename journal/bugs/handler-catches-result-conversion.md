@@ -9,4 +9,7 @@ active.
 
 **Fix.** Under a handler of its own call, `RETURN` keeps the value and its type, and `frame.runBody` converts it after the outermost block.
 
-**Tests.** `TestSQL/plpgsql/result_conversion`, test/bugs/sql/handler_catches_result_conversion.
+**Regression.** An independent tester (a model) found that the first fix kept the type of a `RETURN` whose cursor loop then failed, and read the handler's result as that type.
+Every `RETURN` now replaces the type.
+
+**Tests.** `TestSQL/plpgsql/result_conversion`, test/bugs/sql/handler_catches_result_conversion, test/bugs/sql/handler_result_has_type_of_failed_return.

@@ -67,6 +67,8 @@ func (f *frame) collectOutputs() types.Datum {
 // under them it is left to runBody.
 func (f *frame) setResult(expression *fragment) (err error) {
 	if f.protectedDepth == 0 {
+		// An earlier RETURN has set the type if closing its cursor loop failed and a handler caught that.
+		f.unconvertedResultType = nil
 		f.result, err = f.evaluateResult(expression)
 	} else {
 		f.result, f.unconvertedResultType, err = f.evaluateUnconvertedResult(expression, nil)
