@@ -62,7 +62,7 @@ func (e *Environment) checkDomain(declared *types.Type, domain *types.Domain, va
 
 func (e *Environment) runDomainChecks(definition *catalog.Table, checks []*Evaluator, declared *types.Type, value types.Datum) error {
 	for i, check := range checks {
-		if check.expression.Volatility == builtins.Volatile {
+		if canHaveEffect(check.expression) {
 			if err := e.RecordEffect(); err != nil {
 				return err
 			}
@@ -78,6 +78,11 @@ func (e *Environment) runDomainChecks(definition *catalog.Table, checks []*Evalu
 		}
 	}
 	return e.Meter.Step(1 + len(checks))
+}
+
+// canHaveEffect is false for a check whose volatile calls only read the clock or draw random values.
+func canHaveEffect(check *plan.Expression) bool {
+	return check.Volatility == builtins.Volatile && (check.HasStatefulCalls || plan.CallsSequenceFunction(check.Root))
 }
 
 func (e *Environment) compileDomainChecks(definition *catalog.Table) ([]*Evaluator, error) {
