@@ -78,6 +78,23 @@ func TestBinaryCopyComparesEncodingOfDescription(t *testing.T) {
 	}
 }
 
+func TestBinaryCopyIgnoresDescriptionOfTemporaryTable(t *testing.T) {
+	loader, _ := startMigration(t, "CREATE TABLE reading (amount timestamp)")
+	_, err := loader.Prepare(t.Context(), "stored", "SELECT * FROM reading", nil)
+	require.NoError(t, err)
+	for round := range 2 {
+		for _, table := range []struct{ name, columnType string }{{"reading", "bigint"}, {"price", "float8"}} {
+			loader.Run("BEGIN; CREATE TEMP TABLE " + table.name + " (amount " + table.columnType + ")")
+			if round == 0 {
+				_, err := loader.Prepare(t.Context(), table.name, "SELECT * FROM "+table.name, nil)
+				require.NoError(t, err)
+			}
+			require.Empty(t, copyBinaryValue(t, loader, table.name, 42), table.name)
+			loader.Run("DROP TABLE " + table.name + "; COMMIT")
+		}
+	}
+}
+
 func TestRetriedCopyRefusesOtherColumns(t *testing.T) {
 	for migration, expectedCode := range map[string]string{
 		"ALTER TABLE reading ALTER amount TYPE double precision": "40001",

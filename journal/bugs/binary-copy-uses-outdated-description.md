@@ -13,8 +13,9 @@
 **Failed attempt.** The first version found the description by the table's OID alone, so it missed a migration that replaces the table. It also distinguished types with one encoding, which failed asyncpg until it reconnected. Another tester found both.
 Until its first successful `COPY`, a description now also applies to the table that has its name. `char(n)`, `text` and `json` count as one encoding, as do `cidr` and `inet`, and the bit strings.
 `timestamp` and `timestamptz` do only after that first `COPY`, because drivers convert time zones differently for them. From then on, PostgreSQL gets the same bytes.
+An independent tester (a model) then showed that temporary tables, which reuse OIDs, got `0A000` from each other's descriptions. They are now exempt, because no other session can migrate them.
 
 **Cost.** A driver that caches the description keeps getting the error on that connection. One that caches it beyond the statement's life, or that has used it before the table was replaced, is unprotected, as in PostgreSQL.
 
-**Tests.** `TestBinaryCopyRefusesOutdatedDescription`, `TestBinaryCopyIgnoresUnrelatedDescription`, `TestBinaryCopyComparesEncodingOfDescription`, and in test/bugs/clients
-binary_copy_during_migration_corrupts_values, binary_copy_during_table_swap_corrupts_values and binary_copy_fails_after_compatible_type_change.
+**Tests.** `TestBinaryCopyRefusesOutdatedDescription`, `TestBinaryCopyIgnoresUnrelatedDescription`, `TestBinaryCopyComparesEncodingOfDescription`, `TestBinaryCopyIgnoresDescriptionOfTemporaryTable`, and in test/bugs/clients
+binary_copy_into_recreated_temporary_table_fails, binary_copy_during_migration_corrupts_values, binary_copy_during_table_swap_corrupts_values and binary_copy_fails_after_compatible_type_change.

@@ -31,7 +31,7 @@ type copyDescription struct {
 // copyDescriptions is ordered oldest first. A description replaces the earlier ones of its table.
 type copyDescriptions []copyDescription
 
-// recordDescription follows the description of prepared, and ignores all but an unfiltered SELECT of one table.
+// recordDescription follows the description of prepared, and ignores all but an unfiltered SELECT of one stored table.
 func (c *copyDescriptions) recordDescription(name string, prepared *portal.Prepared, source *compiler.Statement, current *catalog.Catalog, path catalog.SearchPath) {
 	query := source.Node.GetSelectStmt()
 	if len(query.GetFromClause()) != 1 || query.WhereClause != nil || query.WithClause != nil || prepared.ParameterCount > 0 {
@@ -42,7 +42,7 @@ func (c *copyDescriptions) recordDescription(name string, prepared *portal.Prepa
 		return
 	}
 	table := current.FindRelation(path, relation.Schemaname, relation.Relname).Table
-	if table == nil || table.OID < catalog.FirstUserOID {
+	if table == nil || table.OID < catalog.FirstUserOID || catalog.IsTemporary(table.OID) {
 		return
 	}
 	*c = slices.DeleteFunc(*c, func(entry copyDescription) bool { return entry.describesTable(table.OID, current, path) })
@@ -58,6 +58,10 @@ func (c *copyDescriptions) recordDescription(name string, prepared *portal.Prepa
 // describesTable also matches a table that has taken the described one's name before the first COPY. After that, the name
 // may be that of a staging table, which the client fills with another of its cached descriptions.
 func (d *copyDescription) describesTable(tableOID catalog.OID, current *catalog.Catalog, path catalog.SearchPath) bool {
+	// No other session can migrate a temporary table, and its OID is reused after its drop.
+	if catalog.IsTemporary(tableOID) {
+		return false
+	}
 	if d.tableOID == tableOID || d.isUsed {
 		return d.tableOID == tableOID
 	}
