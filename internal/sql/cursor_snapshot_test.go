@@ -13,13 +13,6 @@ import (
 const cursorSchema = `CREATE TABLE item (id int PRIMARY KEY, price int, notes text); CREATE TABLE other (id int); INSERT INTO other VALUES (1);
 	INSERT INTO item SELECT id, 1, repeat('x', 1000) FROM generate_series(1, 5000) id`
 
-// fetchRowCount returns the number of rows of a FETCH.
-func fetchRowCount(t *testing.T, connection *sqltest.Connection, fetch string) int {
-	results, err := connection.Exec(t.Context(), fetch).ReadAll()
-	require.NoError(t, err)
-	return len(results[0].Rows)
-}
-
 func TestBlockLocksTheRowsOfItsCursor(t *testing.T) {
 	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
 		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT price FROM item WHERE id <= 2")
@@ -41,13 +34,16 @@ func TestQueryBesideCursorSeesLatestCommits(t *testing.T) {
 	})
 }
 
-func TestDeclaredCursorOutlivesSchemaChange(t *testing.T) {
-	reader, migrator := startMigration(t, "")
-	reader.Run("BEGIN; DECLARE rows CURSOR FOR SELECT * FROM live")
-	finishMigration := startStatement(t, migrator, "ALTER TABLE live ADD color text")
-	require.Equal(t, 100, fetchRowCount(t, reader, "FETCH ALL FROM rows"))
-	reader.Run("COMMIT")
-	require.Empty(t, finishMigration())
+func TestDeclaredCursorsDoNotExcludeEachOther(t *testing.T) {
+	forEachLayout(t, cursorSchema, func(t *testing.T, first, second *sqltest.Connection) {
+		first.Run("BEGIN")
+		first.Run("DECLARE first_items CURSOR FOR SELECT price FROM item WHERE id = 1")
+		second.Run("SET lock_timeout = 20")
+		second.Run("BEGIN")
+		second.Run("DECLARE second_items CURSOR FOR SELECT price FROM item WHERE id = 2")
+		first.Run("COMMIT")
+		second.Run("COMMIT")
+	})
 }
 
 func TestCursorsBesideTransfersAreSerializable(t *testing.T) {

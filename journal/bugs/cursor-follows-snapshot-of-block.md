@@ -6,13 +6,13 @@
 
 **Cause.** A block's snapshot advances with every read, because its locks protect what it has read. A cursor has not locked the rows that it has yet to read. `DECLARE` read nothing, so it took no lock.
 
-**Fix** of the second symptom. `DECLARE` takes the locks of its catalog records, which costs one request.
-
-**Failed attempt.** 2df3b49e made a block that had only read keep its snapshot while it had an open cursor. Another tester showed that the block's other queries then missed acknowledged commits,
+**Failed attempts.** 2df3b49e made a block that had only read keep its snapshot while it had an open cursor. Another tester showed that the block's other queries then missed acknowledged commits,
 and that its first write got `40001`. That broke a guarantee, so it was undone.
+It also made `DECLARE` read one unused key, to take the locks of its catalog records. The reads of a new statement take update locks, so blocks with generated cursor names excluded each other on that key:
+21 blocks/s in place of 150, as an independent tester (a model) showed. That was undone too.
 
-**Tests.** `TestDeclaredCursorOutlivesSchemaChange`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
-test/bugs/history/ddl_passes_declared_cursor and test/bugs/clients/query_beside_cursor_misses_acknowledged_commit.
+**Tests.** `TestDeclaredCursorsDoNotExcludeEachOther`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
+test/bugs/transactions/blocks_with_generated_cursor_names_run_serially and test/bugs/clients/query_beside_cursor_misses_acknowledged_commit.
 
 ## Open
 
@@ -21,3 +21,5 @@ test/bugs/clients/cursor_returns_rows_committed_after_it_opened and cursor_of_wr
 
 A block's other queries and its commit use the latest version, so its cursor cannot return older rows. The block would have to fail after any change of an unread row, or to lock all of them when the cursor opens. For a join or an index scan, that means
 whole tables or computing the whole result. Neither has been implemented: the first fails batch jobs on a busy table, and the second stops that table's writers until the job ends.
+
+`DECLARE` takes no lock, so DDL can fail the first `FETCH`. The expected failure is test/bugs/history/ddl_passes_declared_cursor.

@@ -29,3 +29,6 @@ A block still loses the slot after 200 ms without a request. Payload got `40P01`
 
 A longer timeout would hold up the other blocks behind each idle one, and was not tried. The expected failure is test/bugs/clients/payload_fails_after_client_pause.
 CI runs the client applications after the simulations, which occupy all cores.
+
+An app with many classes of long blocks is slow at first. In a test by an independent tester (a model), eight clients with 20 classes of 100 ms blocks ran about 10 blocks/s for 16 s, against 25 to 70 on 063643c6.
+The expected failure is test/bugs/transactions/many_new_classes_start_serially.

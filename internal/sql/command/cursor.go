@@ -63,9 +63,6 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 			return err
 		}
 	}
-	if err := e.Runner.TakeCursorSnapshot(cursor); err != nil {
-		return err
-	}
 	if err := e.prepareFetch(); err != nil {
 		return err
 	}
@@ -191,9 +188,6 @@ func (e *Executor) StartBoundQueries(bound []*portal.Portal) error {
 			return err
 		}
 		p.Result.Formats = p.Formats
-		if err := e.Runner.TakeCursorSnapshot(p); err != nil {
-			return err
-		}
 	}
 	err := e.prepareFetch()
 	isFinished = err == nil

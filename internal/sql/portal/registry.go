@@ -264,12 +264,6 @@ func (r *Registry) TakeUnstarted(excluded *Portal) []*Portal {
 	})
 }
 
-// IsOpenScan reports whether p is a query of tables that has rows left to compute, and that can neither write nor lock a row.
-func (p *Portal) IsOpenScan() bool {
-	compiled := p.Compiled
-	return p.Cursor != nil && compiled != nil && len(compiled.Tables) > 0 && !compiled.ModifiesData && !compiled.CanWrite && !compiled.LocksRows
-}
-
 // listPortals returns the selected portals in the order of their creation.
 func (r *Registry) listPortals(isSelected func(*Portal) bool) (selected []*Portal) {
 	for _, candidate := range r.portals {
