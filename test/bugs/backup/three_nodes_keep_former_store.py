@@ -1,6 +1,6 @@
 """Promise (docs/backup.md): `backup restore` exits with 0 only if every live database has returned.
 
-Three of seven storage nodes, one failure domain, are paused during `backup set-store`, and all keep the former --backup-url. Each database
+Three of seven storage nodes, with two of the system range's five replicas, are paused during `backup set-store`, and all keep the former --backup-url. Each database
 then commits, and the cluster is lost 11 s later. CONTROL=1 pauses no node.
 """
 import signal
@@ -9,6 +9,7 @@ import time
 
 from backup_helpers import run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from helpers import list_ranges
 from operator_steps import wait_until_replicated
 from store_change import set_store
 
@@ -23,7 +24,9 @@ def check() -> str | None:
             for name in NAMES:
                 cluster.create_database(name)
             wait_for_upload(cluster)
-            paused_nodes = [] if IS_CONTROL else cluster.get_nodes("storage")[::3]
+            system_node_ids = list_ranges(cluster)[0]["replica_node_ids"]
+            nodes = sorted(cluster.get_nodes("storage"), key=lambda node: node["node_id"] not in system_node_ids)
+            paused_nodes = [] if IS_CONTROL else nodes[:2] + nodes[-1:]
             for node in paused_nodes:
                 cluster.signal_node(node, signal.SIGSTOP)
             wait_until(lambda: set_store(cluster, new_store, check=False) == 0, 90, "the change of the store")
