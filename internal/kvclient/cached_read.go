@@ -57,8 +57,16 @@ func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *m
 	// Other requests than a freshness check can confirm a query without testing the table locks.
 	needsCheck := t.homeContact != contactInStatement || !t.hasConfirmedSnapshot() || body.WaitsForAccess
 	if needsCheck {
+		// A freshness check lacks the statement's total cost, on which the admission of a running statement depends. So that statement's
+		// cost stays in the meter until a request reports both.
+		isRunning := t.costs.stage == admission.StageRunning
+		if isRunning && t.meter.ShouldReport() {
+			return false, nil
+		}
 		t.meter.PauseForNetwork()
-		t.database.budget.unreportedCost.Add(int64(t.meter.TakeUnreportedCost()))
+		if !isRunning {
+			t.database.budget.unreportedCost.Add(int64(t.meter.TakeUnreportedCost()))
+		}
 		target.MinVersion = cache.CheckFreshness(ctx, t.locks.options.IsUrgent)
 		t.meter.Resume()
 		t.costs.roundTripCount++

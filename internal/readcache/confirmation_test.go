@@ -174,3 +174,13 @@ func TestSnapshotBeforeRecoveryIsRefused(t *testing.T) {
 		require.Error(c.t, err)
 	})
 }
+
+func TestLoopOfCachedReadsIsRefusedBeyondBurst(t *testing.T) {
+	s := startCachedShop(t)
+	// Autoscaling admits cheap work beyond the burst, so only the statement's total cost can cause the refusal.
+	_, err := s.cluster.UpdateDatabase(t.Context(), "shop", kv.DatabaseUpdate{RUPerSecond: new(int64(1)), BurstRU: new(int64(20_000)),
+		MaxRUPerSecond: new(int64(10_000_000)), AutoscaleRUPerDay: new(int64(1_000_000_000))})
+	require.NoError(t, err)
+	s.requireSumUntilCached("200")
+	require.Equal(t, "53400", s.reader.TryRun("DO 'BEGIN FOR i IN 1..30000 LOOP PERFORM FROM item WHERE id = 1; END LOOP; END'"))
+}
