@@ -8,6 +8,12 @@
 
 **Fix.** `plan.Column.ContainsRowAddress` marks a query's result that is cast from a `ctid`, so its ordering gives `0A000` in subqueries of `FROM`, views, CTEs and set operations too.
 
-**Limit.** Text that has passed through a function, a scalar subquery, a variable or a table is ordinary text.
+**Cost.** A function with a quoted body that orders such a column gives `0A000` after the upgrade. A view or `BEGIN ATOMIC` function that does so keeps working, but its dump does not load.
+An independent tester (a model) found this, and the changelog has the upgrade step: order by a column instead.
 
 **Tests.** `TestSQL/query/row_address`, test/bugs/sql/ctid_text_deduplication_keeps_other_row.
+
+## Open
+
+Text that has passed through a function, a scalar subquery, `VALUES`, `unnest`, a variable or a table is ordinary text, so a deduplication by it still keeps another row than PostgreSQL does.
+An independent tester (a model) found this, and no fix has been tried. The expected failure test/bugs/sql/ctid_text_is_ordered_after_function_or_table shows it.
