@@ -1,12 +1,15 @@
 package sql_test
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
 )
 
@@ -34,16 +37,19 @@ func TestQueryBesideCursorSeesLatestCommits(t *testing.T) {
 	})
 }
 
-func TestDeclaredCursorsDoNotExcludeEachOther(t *testing.T) {
-	forEachLayout(t, cursorSchema, func(t *testing.T, first, second *sqltest.Connection) {
-		first.Run("BEGIN")
-		first.Run("DECLARE first_items CURSOR FOR SELECT price FROM item WHERE id = 1")
-		second.Run("SET lock_timeout = 20")
-		second.Run("BEGIN")
-		second.Run("DECLARE second_items CURSOR FOR SELECT price FROM item WHERE id = 2")
-		first.Run("COMMIT")
-		second.Run("COMMIT")
-	})
+// A read at DECLARE could take an update lock, on which blocks with generated cursor names would exclude each other.
+func TestDeclareReadsNoKey(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	reader := sqltest.Connect(t, node.CreateDatabase("shop"))
+	reader.Run("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
+	reader.Run("SELECT id FROM item")
+	reader.Run("BEGIN")
+	var hasRead atomic.Bool
+	cluster.addHook("Read", func(context.Context) error { hasRead.Store(true); return nil })
+	reader.Run("DECLARE items CURSOR FOR SELECT id FROM item")
+	require.False(t, hasRead.Load())
+	require.Equal(t, "1", reader.Run("FETCH ALL FROM items"))
+	require.True(t, hasRead.Load())
 }
 
 func TestCursorsBesideTransfersAreSerializable(t *testing.T) {

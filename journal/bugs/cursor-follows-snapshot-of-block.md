@@ -11,7 +11,7 @@ and that its first write got `40001`. That broke a guarantee, so it was undone.
 It also made `DECLARE` read one unused key, to take the locks of its catalog records. The reads of a new statement take update locks, so blocks with generated cursor names excluded each other on that key:
 21 blocks/s in place of 150, as an independent tester (a model) showed. That was undone too.
 
-**Tests.** `TestDeclaredCursorsDoNotExcludeEachOther`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
+**Tests.** `TestDeclareReadsNoKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
 test/bugs/transactions/blocks_with_generated_cursor_names_run_serially and test/bugs/clients/query_beside_cursor_misses_acknowledged_commit.
 
 ## Open
