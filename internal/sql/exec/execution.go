@@ -49,6 +49,8 @@ type execution struct {
 	startPath    catalog.SearchPath
 	// constantCalls are those that FoldConstantCalls evaluates, inner ones first.
 	constantCalls []*constantCall
+	// isGuarded is set during the compilation of code that a constant condition can skip. It registers no constantCall.
+	isGuarded bool
 	// inlinableFunctions caches isInlinable.
 	inlinableFunctions map[*catalog.Function]bool
 	// savepoint hides the statement's own writes from its reads.

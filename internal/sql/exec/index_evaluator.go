@@ -1,10 +1,12 @@
 package exec
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -71,8 +73,14 @@ func (w *tableWriter) compileHint(index *catalog.Index, text string) (table.Expr
 		// Every call reads the search_path, and a SET clause reads it by name.
 		delete(reads, &environment.SearchPath)
 		delete(reads, "search_path")
+		maps.DeleteFunc(reads, func(key any, _ func() any) bool {
+			name, isSetting := key.(string)
+			return isSetting && environment.hasDefaultSetting(name)
+		})
 		hasReadContext = hasReadContext || runsUserCode && (len(reads) > 0 || environment.calls.deviationCount != deviationCount)
-		isExact := !hasReadContext && !formatsFloats && !hasZonedInput && (!hasFloatInput || environment.FloatDigitReduction == 0)
+		// Built-in defaults are assumed to be the settings of the row's insertion, because a scan locks the whole index.
+		isExact := !hasReadContext && (!hasZonedInput || environment.hasDefaultSetting("timezone")) &&
+			(!formatsFloats && !hasFloatInput || environment.FloatDigitReduction == 0)
 		// No read verifies that a row has no entry, or no further postings.
 		needsExactValue := index.IsInverted()
 		if text == index.Predicate {
@@ -83,6 +91,13 @@ func (w *tableWriter) compileHint(index *catalog.Index, text string) (table.Expr
 		}
 		return value, err
 	}, !runsUserCode && !formatsFloats
+}
+
+// hasDefaultSetting reports whether the parameter name has its built-in default value. A custom parameter has none.
+func (e *Environment) hasDefaultSetting(name string) bool {
+	defaultText, isBuiltin := settings.Defaults.Get(name)
+	text, _ := e.Identity.GetSettings().Get(name)
+	return isBuiltin && text == defaultText
 }
 
 // RecordCaughtError follows an error that a routine's handler has caught. A RestrictedMode can be its cause, unless it is a data exception.
