@@ -11,21 +11,22 @@ revealed another, and a cascade ran the role's code as the child's owner. `DELET
 A new entry is computed as in PostgreSQL, with the session's role and settings. The old key of an index with user code is only a hint. It is computed read-only in the
 [restricted mode](maintenance-runs-role-code.md), which hides the writer's objects, and its notices and errors are dropped. The writer reads the entry, and scans the index unless that points to the row.
 The predicate comes first, unless the keys are built-in, where one read decides. No read can verify a false predicate or the completeness of GIN terms, so those count only if their evaluation
-has read no setting or `timestamptz`, met no hidden function, and caught no error but a data exception. A cast of a float to text is verified like user code. From its second scan on, a statement keeps the index's entries in memory. This needs no new format, and finds the entries of any release.
+has met no hidden function and caught no error but a data exception, and if the settings that it has read, and the time zone of a `timestamptz` input, have their built-in defaults. A cast of a float to text is verified like user code. From its second scan on, a statement keeps the index's entries in memory. This needs no new format, and finds the entries of any release.
 
 **Failed attempt.** Every evaluation ran as the table's owner, with that role's login defaults and a composed `search_path`. An independent tester (a model) showed that the keys then differed from the values of queries,
 from the entries of 063643c6, and from those before an `ALTER DATABASE ... SET`. A function's own `search_path` ran a writer's temporary domain as the owner. No fixed context equals that of the session which wrote the entry.
 The next version ignored a predicate with user code. Another tester showed that it evaluated keys which the predicate guards, and scanned and locked the index for each omitted row.
 It also trusted the terms of a function that had caught the error of a hidden helper.
+The third version distrusted every hint that can depend on a setting. Another tester showed that each write under the default settings then locked ordinary indexes, such as one on a wrapper of `to_tsvector(body)`.
 
 **Cost.** One storage request for each such index of a deleted or changed row: a `DELETE` of 10,000 rows took 0.82 s in place of 0.07 s, in one run on a busy machine.
-Where the hint fails, the write scans the index, and holds the read locks of that scan. A GIN index over a `timestamptz` column or a setting is always scanned,
+Where the hint fails, the write scans the index, and holds the read locks of that scan. A GIN index over a `timestamptz` column or a setting is scanned unless that setting has its built-in default,
 because a hint can be a subset of the row's terms.
 
-**Tests.** `TestSQL/access/index_functions`, `TestDeleteFindsTheEntriesOfAChangedFunction`, `TestWriteOfAnOmittedRowDoesNotLockThePartialIndex`, test/bugs/roles/delete_under_other_search_path_corrupts_index, update_reveals_unreadable_column,
+**Tests.** `TestSQL/access/index_functions`, `TestDeleteFindsTheEntriesOfAChangedFunction`, `TestWriteOfAnOmittedRowDoesNotLockThePartialIndex`, `TestWriteUnderDefaultSettingsDoesNotLockTheIndex`, test/bugs/roles/delete_under_other_search_path_corrupts_index, update_reveals_unreadable_column,
 write_requires_execute_on_index_function, cascade_runs_role_code_as_owner and index_function_with_path_runs_writer_code, and test/bugs/sql/index_function_resolves_helper_of_other_schema,
 index_scan_disagrees_with_function_call, upgrade_corrupts_function_index, database_default_corrupts_function_index, hidden_helper_leaves_gin_postings,
-delete_evaluates_key_outside_index_predicate, delete_scans_large_partial_index_for_each_row and float_digits_setting_corrupts_index, and test/bugs/history/partial_function_index_blocks_other_writers.
+delete_evaluates_key_outside_index_predicate, delete_scans_large_partial_index_for_each_row and float_digits_setting_corrupts_index, and test/bugs/history/partial_function_index_blocks_other_writers and function_index_write_locks_whole_index.
 
 ## Open
 
@@ -34,5 +35,8 @@ a call of the function for each result of a search, or a new format that stores 
 
 Likewise, an entry stays if its key calls a user's function and its predicate has become false (test/bugs/sql/changed_predicate_keeps_deleted_entry). The reason can be a new body,
 a helper of another `search_path`, or a setting that a cast in the function reads. A fix needs a scan for each omitted row, or a format that records which indexes hold a row.
+
+Both also happen if a row is written under another value of a setting that the function reads, and deleted under the built-in default, as in 063643c6 (test/bugs/sql/default_time_zone_keeps_gin_postings).
+Under any other value, or with a custom setting, each such write still scans and read-locks the index.
 
 The search of an exclusion constraint evaluates stored rows in the writer's session, as PostgreSQL does, but can visit more rows.
