@@ -20,7 +20,7 @@ type peerRecord struct {
 // trackReplacedPeers keeps nodeRecord.Peers current, and ends the store's wait for the replaced ones.
 func (n *node) trackReplacedPeers(ctx context.Context) {
 	for {
-		peers, isChanged := updatePeerRecords(n.getRecord().Peers, n.store.ListPeers(), n.gossip.GetView())
+		peers, isChanged := updatePeerRecords(n.id, n.getRecord().Peers, n.store.ListPeers(), n.gossip.GetView())
 		for nodeID, peer := range peers {
 			if peer.IsReplaced && n.store.IsWithheld() {
 				n.store.ReportReplacement(nodeID)
@@ -43,14 +43,17 @@ func (n *node) trackReplacedPeers(ctx context.Context) {
 }
 
 // updatePeerRecords returns the records of peers, and whether one of them differs from that in stored.
-func updatePeerRecords(stored map[kv.NodeID]peerRecord, peers []replica.PeerStatus, view *membership.View) (_ map[kv.NodeID]peerRecord, isChanged bool) {
+func updatePeerRecords(
+	localID kv.NodeID, stored map[kv.NodeID]peerRecord, peers []replica.PeerStatus, view *membership.View,
+) (_ map[kv.NodeID]peerRecord, isChanged bool) {
 	records := map[kv.NodeID]peerRecord{}
 	for _, peer := range peers {
 		record := stored[peer.NodeID]
 		// A node that has moved to the peer's address, as when a reboot assigns other addresses, is no successor.
 		isSuccessor := func(other membership.Member) bool {
 			former, isStored := stored[other.NodeID]
-			return other.IsLive && other.Address == record.Address && other.NodeID > peer.NodeID && (!isStored || former.Address == other.Address)
+			hasMoved := other.NodeID == localID || isStored && former.Address != other.Address
+			return other.IsLive && other.Address == record.Address && other.NodeID > peer.NodeID && !hasMoved
 		}
 		if member, _ := view.FindMember(peer.NodeID); member.IsLive {
 			record = peerRecord{Address: member.Address}

@@ -31,3 +31,13 @@ a confirmation suffices for it, as it did there. The first version of the fix ma
 
 **Tests.** `TestOutdatedVersionConfirmsNoRemountedVolume`, `TestRemountedVolumeObeysAPeerThatFailsAgain`, `TestConfirmedDiskOfAnEarlierReleaseServesBesideASilentPeer`, `TestOnlyTheLastMountIDIsSaved`, and
 test/bugs/replication/outdated_store_confirms_old_volume, which remounts ext4 on a loop device. XFS, Btrfs and overlays were not tried.
+
+**A fault of the second version,** found by an independent tester (a model). A node that a reboot had given a silent peer's address took itself for that peer's successor, stopped waiting, and lost 100 acknowledged rows.
+The local node is now no successor (test/bugs/replication/restored_volume_takes_address_of_peer). By reading, a node that shares no range with it and moves to that address still counts as one.
+
+## Open
+
+Both are regressions in availability from 063643c6, and one start with `--accept-old-disk` should end them. The fix stays, because the bug that it ends loses acknowledged commits. No fix has been tried.
+
+- All nodes reboot, and one returns with an empty disk. It needs an ID from the system range, which has no majority while the others wait for a successor (test/bugs/replication/reboot_beside_empty_disk_stops_cluster).
+- A peer that failed before the upgrade has no recorded address, so its successor is not recognized after a reboot (test/bugs/replication/peer_replaced_after_upgrade_is_awaited).
