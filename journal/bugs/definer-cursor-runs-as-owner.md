@@ -32,3 +32,6 @@ even if its rows would be identical (test/bugs/sql/started_cursor_refuses_after_
 `GetRetention` cannot tell whether PostgreSQL's plan keeps those rows, so the second execution is discarded. A fix would compare its rows, and refuse only if they differ.
 
 A guarded call of constants runs at `FETCH`, with that role and path, although PostgreSQL evaluates it at `OPEN` if the guard lets it through.
+
+An independent tester (a model) showed that the deferral of guarded calls gives wrong rows, which 063643c6 did not: with `(p IS NULL OR id >= p) AND code = f()`, `f()` runs under the `search_path` of the `FETCH`.
+`isGuarded` ignores the guard's value. Undoing it would bring back a hang at `OPEN`; the guard should be evaluated instead, which has not been tried. The expected failure is test/bugs/sql/returned_cursor_defers_call_beside_parameter.
