@@ -40,3 +40,10 @@ The last one looked like a lost wake-up in the server. A goroutine dump showed t
 
 `TestStagedCommitIsVisibleBeforeItsResolution` counted the stored intents directly after a scan. On busy cores, some remained in 32 of 1,545 runs at 808e25a9 and in 28 of 1,566 at a661aba2.
 It now waits for that count to reach zero. Its bound on the rows that a point read resolves failed in 2 of those 1,566 runs, and in none at 808e25a9; that is unexplained.
+
+## Two storage tests that raced with placement
+
+| Test | Failures | Cause | Change |
+| --- | --- | --- | --- |
+| `TestDataPathServesWhileSystemRangeIsDown` | 6 of 144 runs on overloaded cores, and 3 of 144 on 063643c6 | In all nine, placement was moving a range's only replica to the node that the test stopped. | The other node runs without placement. 192 of 192 runs passed. |
+| `TestNodeAcceptsNoReplicaBeyondItsLimit` | Once, on busy cores | The node joined during the initial splits, which doubled its three replicas. | It joins after them. 192 of 192 runs passed. |

@@ -206,11 +206,18 @@ func TestDataPathServesWhileSystemRangeIsDown(t *testing.T) {
 	// Without splits there are two ranges. One on each node is final, because a move needs a difference of 2.
 	c := startCluster(t, 2, "", placement.Config{ReplicaCount: 1, RangesPerNode: -1})
 	systemNodeID := c.waitForSingleReplicas(2)[0].LeaderNodeID
-	// One split keeps the placement final, and gives the new client a range that it must find without the system range.
-	require.NoError(t, c.client.SplitRange(harness.NewContext(t), keys.MakeHashBoundary(1, 2)))
 	nodes, err := c.client.ListNodes(harness.NewContext(t))
 	require.NoError(t, err)
-	c.stops[slices.Index(c.control.JoinAddresses, nodes[systemNodeID-1].Address)]()
+	systemIndex := slices.Index(c.control.JoinAddresses, nodes[systemNodeID-1].Address)
+	// Placement would move the right side of the split to the node that stops, and its only replica needs both nodes meanwhile.
+	dataIndex := 1 - systemIndex
+	c.stops[dataIndex]()
+	c.configs[dataIndex].Placement.Interval = time.Hour
+	c.startNode(dataIndex)
+	c.waitForSingleReplicas(2)
+	// The split gives the new client a range that it must find without the system range.
+	require.NoError(t, c.client.SplitRange(harness.NewContext(t), keys.MakeHashBoundary(1, 2)))
+	c.stops[systemIndex]()
 	c.connect()
 	for index := range 16 {
 		c.createDatabase(fmt.Sprint("database", index))
@@ -336,6 +343,8 @@ func TestClusterConvergesWhenNodesJoinAfterTheFirstLayout(t *testing.T) {
 func TestNodeAcceptsNoReplicaBeyondItsLimit(t *testing.T) {
 	const limit = 3
 	c := startCluster(t, 3, "", placement.Config{})
+	// A split adds a replica whatever the limit, so the node joins after the last one. Three and four nodes both have 16 slots.
+	harness.WaitUntil(t, "the initial splits have ended", func() bool { return len(c.listRanges()) == 1+16 })
 	added := c.configs[0]
 	added.Placement.MaxNodeReplicas = limit
 	c.addNodes(1, added)
