@@ -24,6 +24,8 @@ const (
 	RecoveryFenceVersion Version = 6
 	// SerialAdmissionVersion adds message.ShapeStatistics.SerialBlockCount to a stored lock table.
 	SerialAdmissionVersion Version = 6
+	// EntryListVersion adds catalog.Index.EntryListID.
+	EntryListVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -153,6 +153,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 	})
 	n.engine = sql.NewEngine(sql.Options{
 		Cluster:            n.cluster,
+		ClusterSettings:    controlClient.GetSettingsCache(),
 		Authenticator:      tenant.NewAuthenticator([]byte(identity.AdminToken), config.Tenants),
 		Logger:             config.Logger,
 		Registerer:         n.registry,

@@ -22,6 +22,7 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/kv"
@@ -46,6 +47,8 @@ type Options struct {
 	Authenticator *tenant.Authenticator
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer
+	// ClusterSettings defaults to those of a new cluster.
+	ClusterSettings *clusterconfig.Cache
 	// NodeAddress is where the other query nodes reach this one's SQL port. Cancel keys carry its hash.
 	NodeAddress string
 	// Peers, if set, reaches the other query nodes.
@@ -85,6 +88,7 @@ type Engine struct {
 // NewEngine returns an engine for the databases of options.Cluster.
 func NewEngine(options Options) *Engine {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.ClusterSettings = cmp.Or(options.ClusterSettings, clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion)))
 	options.MemoryLimit = cmp.Or(options.MemoryLimit, defaultMemoryLimit)
 	options.MaxConnectionCount = cmp.Or(options.MaxConnectionCount, defaultMaxConnectionCount)
 	options.MaxNodeConnectionCount = cmp.Or(options.MaxNodeConnectionCount, getMaxNodeConnectionCount(options.MemoryLimit))

@@ -97,47 +97,6 @@ func TestIndexFunctionLeavesNothingInTheSession(t *testing.T) {
 	}
 }
 
-func TestDeleteFindsTheEntriesOfAChangedFunction(t *testing.T) {
-	owner := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
-	const function = "CREATE OR REPLACE FUNCTION get_key(id int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN %s; END $$"
-	owner.Run(fmt.Sprintf(function, "RETURN id") + `; CREATE TABLE item (id int PRIMARY KEY); CREATE TABLE audit (id int);
-		CREATE FUNCTION record_call() RETURNS void LANGUAGE sql AS 'INSERT INTO audit VALUES (1)';
-		CREATE UNIQUE INDEX ON item (get_key(id)); CREATE INDEX ON item (get_key(id), id) WHERE id % 2 = 0;
-		CREATE INDEX ON item ((1 / (id % 2))) WHERE get_key(id) % 2 = 1; CREATE INDEX ON item USING gin ((ARRAY[id, get_key(id)]));
-		INSERT INTO item SELECT generate_series(1, 40)`)
-	checkDeletions := func(bodies ...string) {
-		for _, body := range bodies {
-			owner.Run(fmt.Sprintf(function, body))
-			owner.Run("DELETE FROM item WHERE id IN (SELECT id FROM item ORDER BY id LIMIT 5)")
-			owner.Run(fmt.Sprintf(function, "RETURN id"))
-			require.Equal(t, "0", owner.Run("SELECT count(*) FROM baltradb_check_indexes()"), body)
-		}
-	}
-	checkDeletions("RETURN id + 1", "RETURN NULL", "RAISE 'failed'", "PERFORM record_call(); RETURN id")
-	// A predicate that has become false leaves its entry, so this index is tested only with bodies that fail.
-	owner.Run("CREATE INDEX ON item (get_key(id), id) WHERE get_key(id) % 2 = 0")
-	checkDeletions("RAISE 'failed'", "PERFORM record_call(); RETURN id")
-	require.Equal(t, "0", owner.Run("SELECT count(*) FROM audit"))
-}
-
-func TestWriteUnderDefaultSettingsDoesNotLockTheIndex(t *testing.T) {
-	url := sqltest.StartNode(t).CreateDatabase("app")
-	first, second := sqltest.Connect(t, url), sqltest.Connect(t, url)
-	first.Run(`CREATE FUNCTION fold_email(email text) RETURNS text IMMUTABLE RETURN lower(email);
-		CREATE FUNCTION is_live(deleted_at timestamptz) RETURNS bool IMMUTABLE RETURN deleted_at IS NULL;
-		CREATE FUNCTION make_document(body text) RETURNS tsvector LANGUAGE sql IMMUTABLE AS 'SELECT to_tsvector(body)';
-		CREATE TABLE account (id int PRIMARY KEY, email text, score float8, deleted_at timestamptz);
-		CREATE INDEX ON account USING gin (make_document(email));
-		CREATE INDEX ON account (fold_email(email)) WHERE is_live(deleted_at);
-		CREATE INDEX ON account USING gin (to_tsvector('english', email || ' ' || score::text));
-		INSERT INTO account VALUES (1, 'ann', 1.5, now()), (2, 'bob', 2.5, NULL)`)
-	first.Run("BEGIN; UPDATE account SET email = 'anna' WHERE id = 1")
-	second.Run("SET lock_timeout = '30s'")
-	second.Run("INSERT INTO account VALUES (3, 'carl', 3.5, NULL)")
-	first.Run("COMMIT")
-	require.Equal(t, "0", first.Run("SELECT count(*) FROM baltradb_check_indexes()"))
-}
-
 func TestOpenDoesNotEvaluateAGuardedCall(t *testing.T) {
 	session := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
 	session.Run(`CREATE TABLE item (id int PRIMARY KEY, code int); INSERT INTO item VALUES (1, 1);
@@ -156,20 +115,4 @@ func TestOpenDoesNotEvaluateAGuardedCall(t *testing.T) {
 		require.Equal(t, "1", session.Run("FETCH ALL listed"), query)
 		session.Run("COMMIT")
 	}
-}
-
-func TestWriteOfAnOmittedRowDoesNotLockThePartialIndex(t *testing.T) {
-	url := sqltest.StartNode(t).CreateDatabase("app")
-	first, second := sqltest.Connect(t, url), sqltest.Connect(t, url)
-	first.Run(`CREATE FUNCTION fold_email(email text) RETURNS text IMMUTABLE RETURN lower(email);
-		CREATE FUNCTION is_active(status int) RETURNS bool IMMUTABLE RETURN status > 0;
-		CREATE TABLE account (id int PRIMARY KEY, email text, status int);
-		CREATE UNIQUE INDEX ON account (fold_email(email)) WHERE is_active(status);
-		CREATE INDEX ON account ((100 / status)) WHERE is_active(status);
-		INSERT INTO account VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 1)`)
-	first.Run("BEGIN; UPDATE account SET status = 1 WHERE id = 1; DELETE FROM account WHERE id = 2")
-	second.Run("SET lock_timeout = '30s'")
-	second.Run("INSERT INTO account VALUES (4, 'd', 1)")
-	first.Run("COMMIT")
-	require.Equal(t, "0", first.Run("SELECT count(*) FROM baltradb_check_indexes()"))
 }

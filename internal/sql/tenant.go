@@ -108,7 +108,8 @@ func (r *tenantRegistry) newTenantState(userName, name string, incarnation kv.Ve
 	memoryLimit := r.options.MemoryLimit / tenantMemoryDivisor
 	state := &tenantState{
 		Database: transaction.Database{
-			Name: name, IsOperator: userName != name, Incarnation: incarnation, Storage: database,
+			ClusterSettings: r.options.ClusterSettings,
+			Name:            name, IsOperator: userName != name, Incarnation: incarnation, Storage: database,
 			Schemas: schema.NewCache(database, r.catalogs, schema.MemoryLimits{Node: r.memory, MaxReplacedSize: memoryLimit}, r.metrics.catalogReloadCount),
 			Memory:  admission.NewMemoryAccount(r.memory, memoryLimit),
 			Metrics: &r.metrics.transactions, Logger: r.options.Logger,

@@ -28,15 +28,21 @@ write_requires_execute_on_index_function, cascade_runs_role_code_as_owner and in
 index_scan_disagrees_with_function_call, upgrade_corrupts_function_index, database_default_corrupts_function_index, hidden_helper_leaves_gin_postings,
 delete_evaluates_key_outside_index_predicate, delete_scans_large_partial_index_for_each_row and float_digits_setting_corrupts_index, and test/bugs/history/partial_function_index_blocks_other_writers and function_index_write_locks_whole_index.
 
-## Open
+## Entry lists
 
-A GIN function that gives a subset for another reason, such as a new body, leaves postings behind until `REINDEX` (test/bugs/sql/changed_gin_function_keeps_deleted_row). A fix needs a scan for each write,
-a call of the function for each result of a search, or a new format that stores a row's number of terms.
+Hints stayed wrong in three ways, which independent testers (models) found. A GIN function that gives a subset of the stored terms left postings behind, so a search counted a deleted row. A predicate that had become false left its entry, so an empty table gave `23505`.
+Both also happened if a row was written under another value of a setting, and deleted under the built-in default. Under any other value, each write scanned and read-locked the index. No read can verify that a computed set of keys is complete.
 
-Likewise, an entry stays if its key calls a user's function and its predicate has become false (test/bugs/sql/changed_predicate_keeps_deleted_entry). The reason can be a new body,
-a helper of another `search_path`, or a setting that a cast in the function reads. A fix needs a scan for each omitted row, or a format that records which indexes hold a row.
+**Fix.** From cluster version 6, `CREATE INDEX` and `REINDEX` give such an index a second index ID, with one record for each row that lists the keys of its entries. A write reads that record and evaluates nothing for the old row, as in PostgreSQL.
+`baltradb_check_indexes()` compares the lists too. Hints remain only for indexes from before the finalization, where these faults stay until the `REINDEX` that the changelog asks for.
 
-Both also happen if a row is written under another value of a setting that the function reads, and deleted under the built-in default, as in 063643c6 (test/bugs/sql/default_time_zone_keeps_gin_postings).
-Under any other value, or with a custom setting, each such write still scans and read-locks the index.
+**Rejected.** A search could fetch each row and call the function again, but that leaves the false `23505`. The list could be a field of the row, which saves the read, but `CREATE INDEX` would then rewrite every row.
+
+**Cost.** One more key for each indexed row, as large as the keys of its entries together. The read replaces that of the hinted entries.
+
+**Tests.** `TestEntryListsFollowEveryWrite`, `TestReindexAddsEntryListsOnceTheirVersionIsActive`, and test/bugs/sql/changed_gin_function_keeps_deleted_row, changed_predicate_keeps_deleted_entry and default_time_zone_keeps_gin_postings.
+The three Go tests above run with and without lists.
+
+## Limit
 
 The search of an exclusion constraint evaluates stored rows in the writer's session, as PostgreSQL does, but can visit more rows.

@@ -18,7 +18,7 @@ func listIndexIDs(object Object) (ids []IndexID) {
 		ids = append(ids, object.ID)
 	case *Table:
 		for _, index := range object.ListStoredIndexes() {
-			ids = append(ids, index.ID)
+			ids = append(ids, index.ListIDs()...)
 		}
 	}
 	return ids

@@ -148,7 +148,9 @@ type Index struct {
 	Name string
 	// ID is 0 if the index is only a definition (GIN and other methods): it has no entries, so
 	// writers and the planner ignore it.
-	ID              IndexID
+	ID IndexID
+	// EntryListID, unless 0, holds the keys of each row's entries under the row's key, because the expressions can give others later.
+	EntryListID     IndexID
 	Method          string
 	Keys            []IndexKey
 	IncludedColumns []ColumnID // The INCLUDE list; reported only.
@@ -343,6 +345,11 @@ func (column *Column) GetDefault() string {
 
 // HasPrimaryKey reports whether rows are keyed by declared columns rather than by a hidden row ID.
 func (t *Table) HasPrimaryKey() bool { return t.Primary != nil && len(t.Primary.Keys) > 0 }
+
+// ListIDs returns the index IDs that hold the keys of x.
+func (x *Index) ListIDs() []IndexID {
+	return slices.DeleteFunc([]IndexID{x.ID, x.EntryListID}, func(id IndexID) bool { return id == 0 })
+}
 
 // IsLockedByWriters reports whether index is among those of which every write of a row locks one. An INSERT without a primary
 // key locks only its unique keys.

@@ -14,7 +14,8 @@ const (
 	ownerTag
 	rowSecurityTag
 	recordsRevocationsTag
-	lastKnownTag = recordsRevocationsTag
+	entryListsTag
+	lastKnownTag = entryListsTag
 )
 
 type taggedField struct {
@@ -41,8 +42,16 @@ func findFieldCoder(object Object, tag uint32) (code func(*coder), isSet bool) {
 			slices.ContainsFunc(table.Policies, func(policy *Policy) bool { return len(policy.RoleOIDs) > 0 && !policy.isOwnerOnly() })
 	case tag == recordsRevocationsTag:
 		return func(c *coder) { c.codeFlags(&header.recordsRevocations) }, header.recordsRevocations
+	case tag == entryListsTag && isTable:
+		return table.codeEntryListIDs, slices.ContainsFunc(table.Indexes, func(index *Index) bool { return index.EntryListID != 0 })
 	}
 	return nil, false
+}
+
+func (t *Table) codeEntryListIDs(c *coder) {
+	for _, index := range t.Indexes {
+		codeInteger(c, &index.EntryListID)
+	}
 }
 
 func (t *Table) codeRowSecurity(c *coder) {

@@ -12,6 +12,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -40,6 +41,8 @@ type Host interface {
 	ExcludeReaders(oids []catalog.OID, current, changed *catalog.Catalog) error
 	// EnableTemporaryStorage makes the transaction serve the keys of temporary tables and sequences.
 	EnableTemporaryStorage()
+	// IsVersionActive reports whether the formats of version may be written.
+	IsVersionActive(version clusterconfig.Version) bool
 }
 
 // executor is the state of one statement. Its Environment.Catalog follows the editor, so that expressions see the

@@ -105,9 +105,13 @@ func (e *executor) pinCatalog(transform table.Expression) table.Expression {
 	}
 }
 
+func (e *executor) bindIndexText(definition *catalog.Table, text string) (*plan.Expression, error) {
+	return binder.BindStoredExpression(e.getPlanOptions(), binder.ExpressionSite{Clause: "index expressions", Table: definition}, text)
+}
+
 // compileIndexText is a table.Compiler.
 func (v *evaluators) compileIndexText(text string) (table.Expression, error) {
-	expression, err := binder.BindStoredExpression(v.executor.getPlanOptions(), binder.ExpressionSite{Clause: "index expressions", Table: v.table}, text)
+	expression, err := v.executor.bindIndexText(v.table, text)
 	if err != nil {
 		return nil, err
 	}

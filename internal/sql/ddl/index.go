@@ -73,13 +73,7 @@ func (t *tableEditor) defineIndex(statement *pg.IndexStmt, constraint catalog.Co
 	if index.Method != catalog.MethodBTree && constraint != catalog.ConstraintExclusion && !index.IsInverted() {
 		return t.validateIndexExpressions(index)
 	}
-	if index.ID, err = t.allocateIndexID(&t.table.Header); err != nil {
-		return err
-	}
-	if err := t.backfillIndex(index.OID); err != nil {
-		return err
-	}
-	return t.validateKeys(index)
+	return t.buildIndex(index)
 }
 
 func (t *tableEditor) bindIndex(statement *pg.IndexStmt) (*catalog.Index, error) {

@@ -77,15 +77,7 @@ func (e *executor) rebuildIndexes(table *catalog.Table, selected ...*catalog.Ind
 				continue
 			}
 			t.dropIndexStorage(index)
-			id, err := t.allocateIndexID(&table.Header)
-			if err != nil {
-				return err
-			}
-			index.ID, index.IsInvalid = id, false
-			if err := t.backfillIndex(index.OID); err != nil {
-				return err
-			}
-			if err := t.validateKeys(index); err != nil {
+			if err := t.buildIndex(index); err != nil {
 				return err
 			}
 		}

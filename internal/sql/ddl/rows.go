@@ -78,19 +78,6 @@ func (t *tableEditor) writeRows(write func(saved *catalog.Table, writer *table.W
 	return write(compiled.table, writer)
 }
 
-// backfillIndex saves the table and writes the entries of its new secondary index.
-func (t *tableEditor) backfillIndex(oid catalog.OID) error {
-	if t.isNew {
-		return nil
-	}
-	return t.writeRows(func(saved *catalog.Table, writer *table.Writer) error {
-		encoder := writer.GetEncoder(saved.GetIndex(oid))
-		return t.scanColumns(saved, encoder.ListColumnPositions(), func(rowKey []byte, row []types.Datum) error {
-			return writer.InsertIndexEntry(t.StatementContext, t.Txn, encoder, rowKey, row)
-		})
-	})
-}
-
 // validateIndexExpressions saves the table and evaluates the expressions of a new index without entries for each row.
 func (t *tableEditor) validateIndexExpressions(index *catalog.Index) error {
 	if t.isNew || !index.HasExpressions() {
@@ -109,8 +96,8 @@ func (e *executor) dropStorage(definition *catalog.Table) {
 }
 
 func (e *executor) dropIndexStorage(index *catalog.Index) {
-	if index.IsStored() {
-		e.dropIndexID(index.ID)
+	for _, id := range index.ListIDs() {
+		e.dropIndexID(id)
 	}
 }
 
@@ -124,11 +111,9 @@ func (e *executor) dropIndexID(id catalog.IndexID) {
 // replaceStorage empties the table by giving every stored index a new ID, and saves it. The caller drops the old spans.
 func (t *tableEditor) replaceStorage() error {
 	for _, index := range t.table.ListStoredIndexes() {
-		id, err := t.allocateIndexID(&t.table.Header)
-		if err != nil {
+		if err := t.allocateIndexStorage(index, index.EntryListID != 0); err != nil {
 			return err
 		}
-		index.ID, index.IsInvalid = id, false
 	}
 	for i := range t.table.Columns {
 		t.table.Columns[i].MissingValue = types.Null

@@ -16,6 +16,11 @@ func canRunUserCode(expression *plan.Expression) bool {
 	return expression.CallsUserFunctions || expression.Root.ContainsKind(plan.ExprDomain)
 }
 
+// IsReliable reports whether expression, a key or the predicate of an index, always gives the same value for a row.
+func IsReliable(expression *plan.Expression) bool {
+	return !canRunUserCode(expression) && !expression.Root.Contains(isFloatOutput)
+}
+
 // NewIndexEvaluator is NewEvaluator for a key or the predicate of an index of definition, in a statement that builds or checks it.
 // Its functions run in a RestrictedMode.
 func NewIndexEvaluator(environment *Environment, definition *catalog.Table, expression *plan.Expression) *Evaluator {
@@ -90,7 +95,7 @@ func (w *tableWriter) compileHint(index *catalog.Index, text string) (table.Expr
 			return types.Null, table.ErrNoHint
 		}
 		return value, err
-	}, !runsUserCode && !formatsFloats
+	}, IsReliable(expression)
 }
 
 // hasDefaultSetting reports whether the parameter name has its built-in default value. A custom parameter has none.

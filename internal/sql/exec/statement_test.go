@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/ddl"
@@ -89,6 +90,7 @@ type soleHost struct{}
 func (soleHost) GetCommittedCatalog() *catalog.Catalog                                  { return catalog.Empty }
 func (soleHost) ExcludeReaders([]catalog.OID, *catalog.Catalog, *catalog.Catalog) error { return nil }
 func (soleHost) LockSchema(catalog.OID) error                                           { return nil }
+func (soleHost) IsVersionActive(clusterconfig.Version) bool                             { return true }
 func (soleHost) EnableTemporaryStorage()                                                {}
 
 func compileStatement(t testing.TB, environment *exec.Environment, text string) *exec.Statement {

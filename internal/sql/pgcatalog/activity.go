@@ -90,7 +90,9 @@ func (s *scan) listLocks() {
 	tableOIDs := map[string]catalog.OID{}
 	for table := range catalog.IterateObjects[*catalog.Table](s.Catalog) {
 		for _, index := range table.ListStoredIndexes() {
-			tableOIDs[string(keys.MakeIndexSpan(index.ID).Start)] = table.OID
+			for _, id := range index.ListIDs() {
+				tableOIDs[string(keys.MakeIndexSpan(id).Start)] = table.OID
+			}
 		}
 	}
 	// One row stands for all of a session's locks of one mode in one table.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -28,6 +29,8 @@ var expressionErrorClasses = []string{"22", "23", "2F", "3F", "42", "P0"}
 // entries that a table.Writer would write.
 type entryDigest struct {
 	kv.Writer
+	// prefix starts the keys of entries, and not those of entry lists.
+	prefix     []byte
 	entryCount int64
 	hashSum    uint64
 	// failure is the first error of the index's expressions.
@@ -36,7 +39,9 @@ type entryDigest struct {
 
 // Put implements kv.Writer.
 func (d *entryDigest) Put(key, value []byte) error {
-	d.entryCount++
+	if bytes.HasPrefix(key, d.prefix) {
+		d.entryCount++
+	}
 	d.hashSum += maphash.Comparable(digestSeed, [2]uint64{maphash.Bytes(digestSeed, key), maphash.Bytes(digestSeed, value)})
 	return nil
 }
@@ -117,7 +122,7 @@ func (k *indexChecker) checkTable() error {
 			k.addProblem(index, "the entry of a row cannot be computed: %s", failure.Message)
 			continue
 		}
-		var stored entryDigest
+		stored := entryDigest{prefix: expected[i].prefix}
 		if err := scanIndex(k.call, index, stored.Put); err != nil {
 			return err
 		}
@@ -139,6 +144,9 @@ func (k *indexChecker) digestRows() ([]entryDigest, error) {
 	}
 	writer.SetSession(table.Viewer{}, k.Meter)
 	expected, misplacedCount := make([]entryDigest, len(k.table.Indexes)), 0
+	for i, index := range k.table.Indexes {
+		expected[i].prefix = keys.AppendIndexID(nil, index.ID)
+	}
 	var primaryKey []byte
 	start := k.Txn.Savepoint()
 	err = table.Scan(k.StatementContext, k.Txn, k.Meter, k.table, nil, func(rowKey []byte, row []types.Datum) (err error) {

@@ -75,11 +75,19 @@ func measureIndexes(c call, indexes []*catalog.Index) (size int64, err error) {
 	return size, nil
 }
 
-// scanIndex calls visit for each stored entry of index.
+// scanIndex calls visit for each stored entry and entry list of index.
 func scanIndex(c call, index *catalog.Index, visit func(key, value []byte) error) error {
-	span := keys.MakeIndexSpan(index.ID)
+	for _, id := range index.ListIDs() {
+		if err := scanSpan(c, keys.MakeIndexSpan(id), visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func scanSpan(c call, span keys.Span, visit func(key, value []byte) error) error {
 	reads := []kv.Read{{Start: span.Start, End: span.End}}
-	for hasMore := index.IsStored(); hasMore; {
+	for hasMore := true; hasMore; {
 		results, err := c.Txn.Read(c.StatementContext, reads, kv.ReadOptions{})
 		if err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/readcache"
 	"github.com/baltra/baltradb/internal/sql"
@@ -34,6 +35,8 @@ func TestSQL(t *testing.T) {
 				cluster, options := storagetest.NewCluster(t), sql.Options{}
 				if name == "cached" {
 					options.Cluster, _ = cluster.NewCachingClient(readcache.Config{Mode: readcache.ModeAlways, Size: 64 << 20})
+					// One variant has the formats of a cluster that has not been finalized.
+					options.ClusterSettings = clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.MinPeerVersion))
 				}
 				node := StartNodeWithOptions(t, cluster, options, pgwire.Options{})
 				config, err := pgconn.ParseConfig(node.CreateDatabase("sqltest"))

@@ -90,6 +90,9 @@ func (w *Writer) replaceTerms(txn kv.Writer, e *IndexEncoder, oldRowKey, newRowK
 	if err := w.newTerms.collect(w.meter, e, newValues); err != nil {
 		return err
 	}
+	if err := e.replaceEntryList(txn, oldRowKey, newRowKey, w.newTerms.prefixes...); err != nil {
+		return err
+	}
 	// writeMissing calls write for the entries of terms that the other row does not have.
 	writeMissing := func(terms, others *termSet, rowKey []byte, write func(key []byte) error) error {
 		const stepsPerEntry = 4

@@ -14,8 +14,9 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-// A user-defined function can give another result than when a row was written, whatever volatility it declares. So an old key
-// that it computes is only a hint. The entries under such keys are read, and the index is scanned unless they point to the row.
+// A user-defined function can give another result than when a row was written, whatever volatility it declares. So the keys of
+// a row's entries come from its entry list. In an index without those, an old key that the function computes is only a hint.
+// The entries under such keys are read, and the index is scanned unless they point to the row.
 
 // ErrNoHint is the error of a hint expression that has no usable value.
 var ErrNoHint = errors.New("the key of the old row is unknown")
@@ -37,10 +38,15 @@ type entryFinder struct {
 	chargedSize int
 	// foundKeys is the result of the last Writer.findStoredEntries.
 	foundKeys []string
+	// foundList is the entry list that they come from, or nil.
+	foundList []byte
 }
 
 // newEntryFinder returns nil if every expression of index is reliable.
 func newEntryFinder(definition *catalog.Table, index *catalog.Index, compile HintCompiler) (*entryFinder, error) {
+	if index.EntryListID != 0 {
+		return &entryFinder{}, nil
+	}
 	if compile == nil || !index.HasExpressions() {
 		return nil, nil
 	}
@@ -78,6 +84,10 @@ func (e *IndexEncoder) HasReliableKeys() bool { return e.finder == nil }
 // findStoredEntries sets e.finder.foundKeys to the keys of the entries of row. It precedes the write of the row.
 func (w *Writer) findStoredEntries(ctx context.Context, txn kv.Rows, e *IndexEncoder, rowKey []byte, row []types.Datum) (err error) {
 	f := e.finder
+	if e.Index.EntryListID != 0 {
+		f.foundKeys, err = e.readEntryList(ctx, txn, rowKey)
+		return err
+	}
 	if f.keysByRow != nil && !txn.IsWrittenSince(rowKey, f.scannedAt) {
 		f.foundKeys = f.keysByRow[string(rowKey)]
 		return nil
@@ -203,7 +213,10 @@ func (w *Writer) replaceStoredEntries(ctx context.Context, txn kv.Writer, e *Ind
 		}
 	}
 	if newRow == nil {
-		return nil
+		return e.replaceEntryList(txn, oldRowKey, nil)
 	}
-	return w.replaceEntry(ctx, txn, e, oldRowKey, newRowKey, newRow)
+	if err := w.replaceEntry(ctx, txn, e, oldRowKey, newRowKey, newRow); err != nil {
+		return err
+	}
+	return e.replaceEntryList(txn, oldRowKey, newRowKey, string(w.newEntryKey))
 }

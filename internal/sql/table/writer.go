@@ -84,7 +84,7 @@ func (w *Writer) SetSession(viewer Viewer, meter *admission.Meter) {
 	for _, encoder := range w.indexes {
 		if finder := encoder.finder; finder != nil {
 			finder.discardScan(w.meter)
-			finder.hasScanned, finder.foundKeys = false, nil
+			finder.hasScanned, finder.foundKeys, finder.foundList = false, nil, nil
 		}
 	}
 	w.viewer, w.meter = viewer, meter
@@ -142,6 +142,11 @@ func (w *Writer) InsertIndexEntry(ctx context.Context, txn kv.Writer, encoder *I
 	}
 	if w.newEntryKey, err = encoder.encodeEntryKey(w.newEntryKey, rowKey, row); len(w.newEntryKey) == 0 {
 		return err
+	}
+	if encoder.Index.EntryListID != 0 {
+		if err := encoder.replaceEntryList(txn, nil, rowKey, string(w.newEntryKey)); err != nil {
+			return err
+		}
 	}
 	return w.insertEntry(ctx, txn, encoder, w.newEntryKey, rowKey, verifiedIndexes...)
 }

@@ -22,6 +22,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -64,14 +65,15 @@ type Metrics struct {
 
 // Database is what the runners of one database share on a query node.
 type Database struct {
-	Incarnation kv.Version
-	Name        string
-	Storage     kv.Database
-	Schemas     *schema.Cache
-	Statistics  exec.Statistics
-	Memory      *admission.MemoryAccount
-	Metrics     *Metrics
-	Logger      *slog.Logger
+	Incarnation     kv.Version
+	Name            string
+	Storage         kv.Database
+	Schemas         *schema.Cache
+	Statistics      exec.Statistics
+	Memory          *admission.MemoryAccount
+	Metrics         *Metrics
+	Logger          *slog.Logger
+	ClusterSettings *clusterconfig.Cache
 	// IsOperator is set for the operator's login, whose work another query node would charge to the database.
 	IsOperator     bool
 	transactionIDs advisory.IDAllocator

@@ -3,6 +3,7 @@ package transaction
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -41,6 +42,10 @@ func (r *Runner) runSchemaChange(change func(ddl.Host) (ddl.Result, error)) (ddl
 type ddlHost Runner
 
 func (h *ddlHost) GetCommittedCatalog() *catalog.Catalog { return h.Session.schema.Catalog }
+
+func (h *ddlHost) IsVersionActive(version clusterconfig.Version) bool {
+	return h.database.ClusterSettings.IsActive(version)
+}
 
 func (h *ddlHost) LockSchema(oid catalog.OID) error {
 	if h.Session.current.hasSchemaChange {

@@ -43,3 +43,7 @@ INSERT INTO orders (customer_id, total, created_at)
 INSERT INTO scalars VALUES
     (true, -7, 1.5, -2.25e100, 'ab', '\x00ff', '1999-12-31', '23:59:59.5', '2026-02-03 04:05:06', '1 mon 2 days 03:00', '10.0.0.1/8', '{"a":  1}');
 ALTER TABLE customers DROP COLUMN removed, ADD COLUMN plan text NOT NULL DEFAULT 'free';
+-- These indexes have entry lists.
+CREATE FUNCTION list_digits(value bigint) RETURNS text[] IMMUTABLE RETURN string_to_array(value::text, NULL);
+CREATE INDEX ON orders USING gin (list_digits(id));
+CREATE INDEX ON orders (list_digits(id)) WHERE status = 'open';
