@@ -135,7 +135,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	// The node keeps working after ctx is done, until it has handed over.
 	workContext, stopWork := context.WithCancel(context.WithoutCancel(ctx))
 	n.workContext, n.mux = workContext, control.NewMux(workContext)
-	n.endpoint = rpc.NewEndpoint(rpc.Config{Credentials: n.credentials, MaxVersion: n.config.MaxVersion, Logger: n.logger, Network: n.config.Network, MapAddress: n.config.MapAddress})
+	n.endpoint = n.newEndpoint()
 	defer func() {
 		stopWork()
 		err = errors.Join(err, n.close(errors.Is(err, errDiskFailure)))
@@ -166,6 +166,10 @@ func (n *node) run(ctx context.Context) (err error) {
 		}
 		return fmt.Errorf("%w; check the free space and the health of the disk of %s: %w", errDiskFailure, n.config.DataDirectory, err)
 	}
+}
+
+func (n *node) newEndpoint() *rpc.Endpoint {
+	return rpc.NewEndpoint(rpc.Config{Credentials: n.credentials, MaxVersion: n.config.MaxVersion, Logger: n.logger, Network: n.config.Network, MapAddress: n.config.MapAddress})
 }
 
 // open locks the data directory and binds the port.

@@ -122,10 +122,16 @@ func (n *node) observeDescriptors(ctx context.Context, localDescriptors []*kv.Ra
 			}
 		}
 	}
-	n.probedReplicas.Store(new(n.probeReplicas(ctx, newerDescriptors)))
+	generations := n.probeReplicas(ctx, newerDescriptors)
+	n.probedReplicas.Store(&generations)
 	for _, descriptor := range newerDescriptors {
 		n.store.ObserveDescriptor(descriptor)
 	}
+	n.store.ReportNewerDescriptors(slices.DeleteFunc(newerDescriptors, func(descriptor *kv.RangeDescriptor) bool {
+		return !slices.ContainsFunc(descriptor.Replicas, func(member kv.ReplicaDescriptor) bool {
+			return !member.IsLearner && member.NodeID != n.id && generations[replicaLocation{member.NodeID, descriptor.RangeID}] >= descriptor.Generation
+		})
+	}))
 }
 
 // probeReplicas makes one call to each live node of descriptors. It omits suspended replicas.

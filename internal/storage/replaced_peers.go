@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/membership"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -12,19 +13,21 @@ import (
 
 // peerRecord lets a restarted node recognize a replaced peer, which gossip has forgotten and which will never check its disk.
 type peerRecord struct {
-	// Address is the last at which the peer was live.
-	Address    string
+	// Address is the last at which gossip listed the peer. It is empty for a peer that has been down since the upgrade from 063643c6.
+	Address string
+	// IsAddressReused means that an existing node has moved to Address, so that a later node there does not replace the peer.
+	IsAddressReused bool `json:",omitempty"`
+	// IsReplaced means that a node has joined the cluster at Address or, if that is empty, at any address.
 	IsReplaced bool `json:",omitempty"`
 }
 
 // trackReplacedPeers keeps nodeRecord.Peers current, and ends the store's wait for the replaced ones.
 func (n *node) trackReplacedPeers(ctx context.Context) {
 	for {
-		peers, isChanged := updatePeerRecords(n.id, n.getRecord().Peers, n.store.ListPeers(), n.gossip.GetView())
-		for nodeID, peer := range peers {
-			if peer.IsReplaced && n.store.IsWithheld() {
-				n.store.ReportReplacement(nodeID)
-			}
+		view := n.gossip.GetView()
+		peers, isChanged := updatePeerRecords(n.id, n.getRecord().Peers, n.store.ListPeers(), view)
+		if n.store.IsWithheld() {
+			n.reportReplacedPeers(ctx, peers, view)
 		}
 		if isChanged {
 			if err := n.updateRecord(func(record *nodeRecord) error {
@@ -42,25 +45,68 @@ func (n *node) trackReplacedPeers(ctx context.Context) {
 	}
 }
 
+// reportReplacedPeers also looks for successors that have no ID yet. They need the system range, which may be waiting for this node.
+func (n *node) reportReplacedPeers(ctx context.Context, peers map[kv.NodeID]peerRecord, view *membership.View) {
+	silentIDsByAddress := map[string][]kv.NodeID{}
+	for nodeID, peer := range peers {
+		switch member, _ := view.FindMember(nodeID); {
+		case member.IsLive || peer.IsAddressReused:
+		case peer.IsReplaced && peer.Address != "":
+			n.store.ReportReplacement(nodeID, replica.KnownReplacement)
+		case peer.IsReplaced:
+			n.store.ReportReplacement(nodeID, replica.PresumedReplacement)
+		case peer.Address != "":
+			silentIDsByAddress[peer.Address] = append(silentIDsByAddress[peer.Address], nodeID)
+		default:
+			for _, address := range n.config.JoinAddresses {
+				silentIDsByAddress[address] = append(silentIDsByAddress[address], nodeID)
+			}
+		}
+	}
+	for address, silentIDs := range silentIDsByAddress {
+		n.background.Go(func() {
+			if n.hasEmptyNodeAt(ctx, address) {
+				for _, nodeID := range silentIDs {
+					n.store.ReportReplacement(nodeID, replica.PresumedReplacement)
+				}
+			}
+		})
+	}
+}
+
+// hasEmptyNodeAt uses an endpoint without an identity, because a node without a cluster refuses the members of one.
+func (n *node) hasEmptyNodeAt(ctx context.Context, address string) bool {
+	endpoint := n.newEndpoint()
+	defer endpoint.Close()
+	ctx, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+	defer cancel()
+	state, err := control.GetStateProcedure.CallNode(ctx, endpoint, address, 0, control.None{})
+	return err == nil && state.NodeID == 0
+}
+
 // updatePeerRecords returns the records of peers, and whether one of them differs from that in stored.
 func updatePeerRecords(
 	localID kv.NodeID, stored map[kv.NodeID]peerRecord, peers []replica.PeerStatus, view *membership.View,
 ) (_ map[kv.NodeID]peerRecord, isChanged bool) {
+	isPeer := func(nodeID kv.NodeID) bool {
+		return slices.ContainsFunc(peers, func(peer replica.PeerStatus) bool { return peer.NodeID == nodeID })
+	}
 	records := map[kv.NodeID]peerRecord{}
 	for _, peer := range peers {
 		record := stored[peer.NodeID]
-		// A node that has moved to the peer's address, as when a reboot assigns other addresses, is no successor.
-		isSuccessor := func(other membership.Member) bool {
-			former, isStored := stored[other.NodeID]
-			hasMoved := other.NodeID == localID || isStored && former.Address != other.Address
-			return other.IsLive && other.Address == record.Address && other.NodeID > peer.NodeID && !hasMoved
-		}
-		if member, _ := view.FindMember(peer.NodeID); member.IsLive {
+		if member, isKnown := view.FindMember(peer.NodeID); member.IsLive || isKnown && record.Address == "" {
 			record = peerRecord{Address: member.Address}
-		} else if member.IsReplaced || slices.ContainsFunc(view.Members, isSuccessor) {
-			record.IsReplaced = true
-		} else if slices.ContainsFunc(view.Members, func(other membership.Member) bool { return other.IsLive && other.Address == record.Address }) {
-			record.Address = ""
+		}
+		for _, other := range view.Members {
+			// Only in its first start is a node known to be at the address at which it joined. A reboot may assign it any other.
+			isNew := other.StartCount == 1 && other.NodeID > peer.NodeID && other.NodeID != localID
+			switch {
+			case !other.IsLive || other.NodeID == peer.NodeID || record.IsReplaced || record.IsAddressReused:
+			case other.Address == record.Address:
+				record.IsReplaced, record.IsAddressReused = isNew, !isNew
+			case record.Address == "":
+				record.IsReplaced = isNew && !isPeer(other.NodeID)
+			}
 		}
 		records[peer.NodeID], isChanged = record, isChanged || record != stored[peer.NodeID]
 	}

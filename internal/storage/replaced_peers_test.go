@@ -29,9 +29,30 @@ func TestReplacedPeerIsRecognizedAfterGossipHasForgottenIt(t *testing.T) {
 	} {
 		var members []membership.Member
 		for nodeID, address := range step.liveAddresses {
-			members = append(members, membership.Member{NodeID: nodeID, Address: address, IsLive: true})
+			startCount := map[kv.NodeID]uint64{1: 2, 2: 2, 3: 2, 6: 1}[nodeID]
+			members = append(members, membership.Member{NodeID: nodeID, Address: address, StartCount: startCount, IsLive: true})
 		}
 		records, _ = updatePeerRecords(3, records, []replica.PeerStatus{{NodeID: 1}, {NodeID: 2}}, membership.NewView(members))
 		require.Equal(t, step.isReplaced, records[1].IsReplaced, step.description)
+	}
+}
+
+func TestOnlyANewNodeReplacesAPeer(t *testing.T) {
+	for name, test := range map[string]struct {
+		peerAddress string
+		other       membership.Member
+		isReplaced  bool
+	}{
+		"a new node at the peer's address":       {"a", membership.Member{NodeID: 6, Address: "a", StartCount: 1}, true},
+		"a new node at another address":          {"a", membership.Member{NodeID: 6, Address: "d", StartCount: 1}, false},
+		"a moved node that shares no range":      {"a", membership.Member{NodeID: 6, Address: "a", StartCount: 2}, false},
+		"a new node, and no recorded address":    {"", membership.Member{NodeID: 6, Address: "a", StartCount: 1}, true},
+		"an older node, and no recorded address": {"", membership.Member{NodeID: 6, Address: "a", StartCount: 2}, false},
+		"another peer, and no recorded address":  {"", membership.Member{NodeID: 2, Address: "b", StartCount: 1}, false},
+	} {
+		test.other.IsLive = true
+		stored, peers := map[kv.NodeID]peerRecord{1: {Address: test.peerAddress}}, []replica.PeerStatus{{NodeID: 1}, {NodeID: 2}}
+		records, _ := updatePeerRecords(3, stored, peers, membership.NewView([]membership.Member{test.other}))
+		require.Equal(t, test.isReplaced, records[1].IsReplaced, name)
 	}
 }

@@ -33,11 +33,17 @@ a confirmation suffices for it, as it did there. The first version of the fix ma
 test/bugs/replication/outdated_store_confirms_old_volume, which remounts ext4 on a loop device. XFS, Btrfs and overlays were not tried.
 
 **A fault of the second version,** found by an independent tester (a model). A node that a reboot had given a silent peer's address took itself for that peer's successor, stopped waiting, and lost 100 acknowledged rows.
-The local node is now no successor (test/bugs/replication/restored_volume_takes_address_of_peer). By reading, a node that shares no range with it and moves to that address still counts as one.
+The local node is now no successor (test/bugs/replication/restored_volume_takes_address_of_peer).
 
-## Open
+**Faults of the third version,** of which an independent tester (a model) found the first two. The others came from reading the code.
 
-Both are regressions in availability from 063643c6, and one start with `--accept-old-disk` should end them. The fix stays, because the bug that it ends loses acknowledged commits. No fix has been tried.
+| Fault | Fix |
+| --- | --- |
+| All nodes rebooted, one with an empty disk. It needed an ID from the system range, which waited for a successor with an ID (test/bugs/replication/reboot_beside_empty_disk_stops_cluster). | A waiting node asks a silent peer's address for its node ID. An empty node there is a *presumed* successor. |
+| A peer that failed before the upgrade had no recorded address (test/bugs/replication/peer_replaced_after_upgrade_is_awaited). | Any new node is its presumed successor, as is an empty node at a join address. |
+| A node of another replica group that a reboot had moved to the peer's address counted as its successor. | A successor must be in its first start, so it has joined at that address. That replaces the two special cases for moved nodes. |
+| A node waited for a peer that had been drained and stopped while the node was down (test/bugs/replication/rebooted_node_awaits_drained_peer). | It suffices to hear the voters of newer descriptors that cover the replica's keys, if another voter has applied each. |
 
-- All nodes reboot, and one returns with an empty disk. It needs an ID from the system range, which has no majority while the others wait for a successor (test/bugs/replication/reboot_beside_empty_disk_stops_cluster).
-- A peer that failed before the upgrade has no recorded address, so its successor is not recognized after a reboot (test/bugs/replication/peer_replaced_after_upgrade_is_awaited).
+A presumed successor ends only the wait of a confirmed disk, which 063643c6 served without any successor. A rolled-back volume with an outdated confirmation still votes if an empty node runs at the intact peer's address:
+two of three disks have then lost the commits, as far as any node can tell. A node that sees a successor only after that one has restarted keeps waiting, until the range has replaced the peer. No message changes.
+The tests are `TestOnlyANewNodeReplacesAPeer`, `TestPresumedReplacementEndsTheWaitOnlyOfAConfirmedDisk` and `TestRemountedVolumeDoesNotWaitForARemovedPeer`.

@@ -63,6 +63,8 @@ type bootRecords struct {
 	// is then no proof, because the node may have acknowledged writes after the version that it confirms.
 	isRemounted bool
 	mountID     string
+	// newerDescriptors is set by ReportNewerDescriptors.
+	newerDescriptors []*kv.RangeDescriptor
 	// latestEpoch is that of the disk's last recovery, and maxWitnessedEpoch the highest that a witness has remembered since the start.
 	latestEpoch, maxWitnessedEpoch uint64
 	// hasRecovered means that latestEpoch comes from this start.

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -168,26 +169,43 @@ func (s *Store) tickLogReports() {
 }
 
 // hasHeardEveryMajority reports whether each majority of each range that includes this node has a peer that has reported its logs.
-// A replaced peer is the lost minority, so only a disk that is known to be a copy waits for it.
 func (s *Store) hasHeardEveryMajority() bool {
-	for _, r := range s.directory.byStartKey.Values() {
-		voterCount, silentCount := 1, 0
-		for _, member := range listVoters(r.descriptor) {
-			if member.NodeID != s.config.NodeID {
-				voterCount++
-				if other := s.getPeer(member.NodeID); !other.hasReportedLogs && (!other.isReplaced || s.log.IsCopy()) {
-					silentCount++
-				}
-			}
-		}
-		if r.descriptor.FindOutgoingNode() != 0 {
-			voterCount--
-		}
-		if silentCount > 0 && 2*(silentCount+1) > voterCount {
-			return false
+	return !slices.ContainsFunc(s.directory.byStartKey.Values(), func(r *replica) bool {
+		return !s.hasHeardVoters(r.descriptor) && !s.hasHeardNewerVoters(r.descriptor)
+	})
+}
+
+// hasHeardNewerVoters covers all keys of local, because the replica may still apply splits, and then vote in their right sides.
+func (s *Store) hasHeardNewerVoters(local *kv.RangeDescriptor) bool {
+	var heardSpans []keys.Span
+	for _, newer := range s.bootRecords.newerDescriptors {
+		_, isMember := newer.FindReplica(s.config.NodeID)
+		isLater := newer.Generation > local.Generation && !hasRecoveryBetween(local.Generation, newer.Generation)
+		if isMember && isLater && newer.Span.Overlaps(local.Span) && s.hasHeardVoters(newer) {
+			heardSpans = append(heardSpans, newer.Span)
 		}
 	}
-	return true
+	return len(local.Span.Subtract(heardSpans)) == 0
+}
+
+// hasHeardVoters is hasHeardEveryMajority for one descriptor. A replaced peer is the lost minority, so only a disk that is known to be
+// a copy waits for it.
+func (s *Store) hasHeardVoters(descriptor *kv.RangeDescriptor) bool {
+	voterCount, silentCount := 1, 0
+	for _, member := range listVoters(descriptor) {
+		if member.NodeID != s.config.NodeID {
+			voterCount++
+			other := s.getPeer(member.NodeID)
+			isReplaced := other.replacement == KnownReplacement || other.replacement == PresumedReplacement && s.bootRecords.isConfirmed
+			if !other.hasReportedLogs && (!isReplaced || s.log.IsCopy()) {
+				silentCount++
+			}
+		}
+	}
+	if descriptor.FindOutgoingNode() != 0 {
+		voterCount--
+	}
+	return silentCount == 0 || 2*(silentCount+1) <= voterCount
 }
 
 // findDivergence returns an index at which a leader's append contradicts an entry that r knows to be committed, or zero.

@@ -44,8 +44,8 @@ type peer struct {
 	hasVerifiedDisk bool
 	// isDiskVersionObserved means that the peer has sent diskVersion since this node's start, while it served.
 	isDiskVersionObserved bool
-	// isReplaced is set by ReportReplacement.
-	isReplaced bool
+	// replacement is the strongest evidence that ReportReplacement has received.
+	replacement Replacement
 	logReport
 
 	outbox

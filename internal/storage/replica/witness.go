@@ -99,13 +99,29 @@ func (s *Store) FinishWitnessCheck() {
 	})
 }
 
-// ReportReplacement records that another node has taken a peer's address, so that the peer will never check this disk.
-func (s *Store) ReportReplacement(nodeID kv.NodeID) {
+// Replacement is the evidence that a peer has lost its disk.
+type Replacement uint8
+
+const (
+	// PresumedReplacement means that the successor has no ID yet, or that the peer's address is unknown. It counts only for a confirmed disk.
+	PresumedReplacement Replacement = iota + 1
+	// KnownReplacement means that a node has joined the cluster at the peer's address.
+	KnownReplacement
+)
+
+// ReportReplacement records that a peer will never check this disk.
+func (s *Store) ReportReplacement(nodeID kv.NodeID, evidence Replacement) {
 	s.postUnlessHalted(func() {
 		if replaced, isKnown := s.peers.byID.Get(nodeID); isKnown {
-			replaced.isReplaced = true
+			replaced.replacement = max(replaced.replacement, evidence)
 		}
 	})
+}
+
+// ReportNewerDescriptors lets a starting node wait for the present voters of its ranges, because a removed one may have stopped for good.
+// Another voter of each descriptor must have applied it, so that those voters have every entry that the removed ones helped to commit.
+func (s *Store) ReportNewerDescriptors(descriptors []*kv.RangeDescriptor) {
+	s.postUnlessHalted(func() { s.bootRecords.newerDescriptors = descriptors })
 }
 
 // verifyDisk reports whether a starting node may now take part in replication.

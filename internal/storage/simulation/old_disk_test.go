@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -252,6 +253,43 @@ func TestConfirmedDiskOfAnEarlierReleaseServesBesideASilentPeer(t *testing.T) {
 	require.NoError(t, c.restored.memory.Remove("/raftlog/mount"))
 	c.startWithWitness(nil, false)
 	c.completeIncrement(0)
+}
+
+func TestPresumedReplacementEndsTheWaitOnlyOfAConfirmedDisk(t *testing.T) {
+	quiescent := newQuiescentCluster(t, 3, 1)
+	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[0], lagging: quiescent.nodes[1]}
+	c.restartOnMount("first")
+	version := c.restored.store.GetDiskVersion()
+	for _, n := range c.nodes {
+		n.crash()
+	}
+	c.lagging.start()
+	c.restored.mountID = "second"
+	c.startWithWitness(nil, false)
+	c.restored.store.ReportReplacement(3, replica.PresumedReplacement)
+	c.requireNoLeader()
+	c.restored.store.CheckDiskVersion(version, "the backup store", func(bool) {})
+	c.completeIncrement(0)
+}
+
+func TestRemountedVolumeDoesNotWaitForARemovedPeer(t *testing.T) {
+	quiescent := newQuiescentCluster(t, 4, 1)
+	c := oldDiskCluster{counterCluster: quiescent, restored: quiescent.nodes[1]}
+	leader, removed, added := c.nodes[0], c.nodes[2], c.nodes[3]
+	c.restartOnMount("first")
+	c.restored.crash()
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, added.id))
+	c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, added.id))
+	c.completeOperation(leftKey, bindNode((*replica.Store).RemoveReplica, removed.id))
+	status, _ := leader.store.GetRange(1)
+	removed.crash()
+	added.crash()
+	c.restored.mountID = "second"
+	c.startWithWitness(nil, false)
+	c.restored.store.ReportNewerDescriptors([]*kv.RangeDescriptor{status.Descriptor})
+	require.False(t, c.runUntil(5*time.Second, c.restored.store.IsServing), "the added voter is silent")
+	added.start()
+	c.waitUntil(5*time.Second, "the node serves", c.restored.store.IsServing)
 }
 
 func TestRemountedVolumeObeysAPeerThatFailsAgain(t *testing.T) {

@@ -1,9 +1,7 @@
-"""A rebooted node waits for a peer whose address another node has taken (docs/replication.md, Old disks).
+"""Rebooted nodes do not wait for a replaced peer that failed before the upgrade (docs/replication.md, Old disks).
 
-One of three storage nodes fails under 063643c6, and the others are upgraded. A node with an empty disk joins at the failed
-one's address. 8 s later the other two reboot, which a remount stands for, and no database serves. CONTROL=1 keeps the volumes mounted.
-
-Cause: updatePeerRecords (internal/storage/replaced_peers.go) records only the address of a live peer, and gossip has forgotten the failed node.
+One of three storage nodes fails under 063643c6, so that no node has recorded its address, and the others are upgraded. A node with an empty disk joins at the
+failed one's address. 8 s later the other two reboot, which a remount stands for. CONTROL=1 keeps the volumes mounted.
 """
 import os
 import shutil

@@ -1,10 +1,7 @@
-"""A rebooted node waits for a peer whose address another node has taken (docs/replication.md, Old disks).
+"""Rebooted nodes with confirmed disks do not wait for a peer at whose address an empty node runs (docs/replication.md, Old disks).
 
 All three storage nodes fail and reboot, which a remount stands for. Two have their current disks, and the backup store confirms them. The third returns at
-its address with an empty disk. No database serves until an operator uses --accept-old-disk. CONTROL=1 keeps the volumes mounted.
-
-Cause: the two nodes excuse the lost peer only once gossip shows a live successor (updatePeerRecords in internal/storage/replaced_peers.go). The empty node
-needs an ID for that, and so the system range, which has no majority while they wait.
+its address with an empty disk, and can get an ID only once the others serve. CONTROL=1 keeps the volumes mounted.
 """
 import os
 import shutil
