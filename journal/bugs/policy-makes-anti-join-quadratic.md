@@ -1,13 +1,11 @@
-# A policy makes an anti-join quadratic
+# A policy made an anti-join quadratic
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Under a policy, an anti-join on an expression takes time quadratic in the rows, and does not end within the timeout.
+**How it showed.** Under a policy, an anti-join on an expression of 20,000 rows did not end within 10 s. It took 30 ms as the owner.
 
-**Cause,** as read in the code. `Expr.IsLeakproof` in `internal/sql/plan/leakproof.go` rejects a cast or an arithmetic over any column, also one of the outer row, so `planSource` in
-`internal/sql/planner/security.go` leaves the join condition in a Filter above the inner scan. The cost of a rescan in `internal/sql/planner/join.go` (`isRescan`) applies only to a bare
-`plan.Scan`, so the planner chooses a nested loop that scans all inner rows for each outer row.
+**Cause.** A condition that is not leakproof stays in a filter above the inner scan. The planner recognized only a bare scan as one that repeats for each outer row, so it assumed that the first match ends it early.
 
-**Open.** No fix has been tried.
+**Fix.** The planner looks through filters and projections, and so hashes the inner rows, as PostgreSQL does. Treating an expression of the outer row as leakproof would allow an index lookup, but its errors could then reveal hidden rows.
 
-**Test.** The expected failure test/bugs/roles/policy_makes_anti_join_quadratic.
+**Test.** `TestPlans/policies`, test/bugs/roles/policy_makes_anti_join_quadratic.

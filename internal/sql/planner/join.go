@@ -305,7 +305,7 @@ func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 	candidates := j.getInnerPath(item, filters, startCount > 1)
 	inner := j.measureJoin(outer, candidates.streamed)
 	scan, isScan := inner.node.(*plan.Scan)
-	isRescan := isScan && !scan.IsCorrelated && startCount > 1
+	isRescan := isUncorrelatedScan(inner.node) && startCount > 1
 	if item.needsOneMatch() && !isRescan {
 		inner.runCost /= max(inner.estimate.matchCount, 1)
 	}
@@ -332,6 +332,19 @@ func (j *joinPlanner) join(outer partialJoin, item *joinItem) path {
 	}
 	result.addFilters(laterFilters)
 	return result
+}
+
+// isUncorrelatedScan reports whether node reads the same rows of a table for each outer row, whichever of them its filters accept.
+func isUncorrelatedScan(node plan.Node) bool {
+	switch node := node.(type) {
+	case *plan.Filter:
+		return isUncorrelatedScan(node.Input)
+	case *plan.Project:
+		return isUncorrelatedScan(node.Input)
+	case *plan.Scan:
+		return !node.IsCorrelated
+	}
+	return false
 }
 
 // tryOrderedInner returns the join of a single outer row that takes the requested order from item, if that is cheaper

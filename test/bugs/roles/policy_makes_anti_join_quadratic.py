@@ -1,17 +1,7 @@
-"""Under a policy, an anti-join on an expression takes time quadratic in the rows, and does not end within the timeout.
+"""Under a policy, an anti-join on an expression takes time linear in the rows.
 
-Two tables have 20,000 rows each, and a policy on an account column. "NOT EXISTS (SELECT FROM users WHERE users.id = events.user_ref::int)"
-takes about 20 ms as the owner, and about 10 ms under the same policies in PostgreSQL 17. As the role, it is canceled after 10 s.
-LEFT JOIN ... IS NULL and DELETE ... WHERE NOT EXISTS behave alike. The expression reads only the outer row, which has passed its own policy.
-
-Promise: docs/roles.md, and docs/queries.md, by which a join that no index serves is hashed.
-
-Cause: Expr.IsLeakproof in internal/sql/plan/leakproof.go rejects a cast or an arithmetic over any column, also one of the outer row, so
-planSource in internal/sql/planner/security.go leaves the join condition in a Filter above the inner scan. The cost of a rescan in
-internal/sql/planner/join.go (isRescan) applies only to a bare plan.Scan, so the planner chooses a nested loop that scans all inner rows for
-each outer row.
-
-CONTROL=1 runs the query as the owner.
+Promise: docs/queries.md, by which a join that no index serves is hashed.
+Two tables have 20,000 rows each, and a policy on an account column. CONTROL=1 runs the query as the owner.
 """
 import time
 
