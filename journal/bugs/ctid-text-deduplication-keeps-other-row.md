@@ -7,6 +7,7 @@
 **Cause.** `ctid` follows the primary key, and the binder [recognizes its text](ctid-orders-by-key.md) only within one query level.
 
 **Fix.** `plan.Column.ContainsRowAddress` marks a query's result that is cast from a `ctid`, so its ordering gives `0A000` in subqueries of `FROM`, views, CTEs and set operations too.
+A tester then ordered it after a function, a scalar subquery, `VALUES` and `unnest`. The mark now follows every result that is neither a number nor a boolean, except one that is taken from a whole row.
 
 **Cost.** A function with a quoted body that orders such a column gives `0A000` after the upgrade. A view or `BEGIN ATOMIC` function that does so keeps working, but its dump does not load.
 An independent tester (a model) found this, and the changelog has the upgrade step: order by a column instead.
@@ -15,5 +16,5 @@ An independent tester (a model) found this, and the changelog has the upgrade st
 
 ## Open
 
-Text that has passed through a function, a scalar subquery, `VALUES`, `unnest`, a variable or a table is ordinary text, so a deduplication by it still keeps another row than PostgreSQL does.
-An independent tester (a model) found this, and no fix has been tried. The expected failure test/bugs/sql/ctid_text_is_ordered_after_function_or_table shows it.
+Text that has been stored in a table or a variable is ordinary text, so a deduplication by it still keeps another row than PostgreSQL does (the expected failure test/bugs/sql/ctid_text_is_ordered_after_function_or_table).
+PostgreSQL's result needs the order of insertion, which is not stored. Refusing to store the text would break the scripts that only compare it for equality, which work correctly.

@@ -63,7 +63,8 @@ func (b *Binder) bindFromFunctions(s *scope, node *pg.RangeFunction) (*plan.Sour
 			if isScalar {
 				field.Type = b.applyCommonCollation(field.Type, []*plan.Expr{function.Expr})
 			}
-			function.Columns = append(function.Columns, b.NewRegister(plan.Column{Name: field.Name, Type: field.Type}))
+			column := plan.Column{Name: field.Name, Type: field.Type, ContainsRowAddress: len(fields) == 1 && b.containsRowAddress(function.Expr)}
+			function.Columns = append(function.Columns, b.NewRegister(column))
 		}
 		source.Functions = append(source.Functions, function)
 		source.Columns = append(source.Columns, function.Columns...)

@@ -20,19 +20,24 @@ func (b *Binder) makeRowAddress(source *plan.Source) *plan.Expr {
 	return address
 }
 
-// containsRowAddress reports whether the value of expr contains a tid, or is converted from one within the statement.
+// containsRowAddress reports whether the value of expr contains a tid, or is computed from one within the statement.
+// Numbers and booleans, such as counts, have no such order.
 func (b *Binder) containsRowAddress(expr *plan.Expr) bool {
-	switch expr.Kind {
-	case plan.ExprColumn:
-		if b.Registers[expr.Column].ContainsRowAddress {
-			return true
-		}
-	case plan.ExprCast, plan.ExprCollate, plan.ExprCoalesce, plan.ExprCase, plan.ExprRow, plan.ExprArray:
-		if slices.ContainsFunc(expr.Args, b.containsRowAddress) {
-			return true
-		}
+	switch {
+	case expr == nil || expr.Type == nil || expr.Type.Category == types.CategoryNumeric || expr.Type.Category == types.CategoryBoolean:
+		return false
+	case containsTID(expr.Type):
+		return true
+	case expr.Kind == plan.ExprColumn:
+		return b.Registers[expr.Column].ContainsRowAddress
+	case expr.Subquery != nil:
+		return slices.ContainsFunc(expr.Subquery.Query.Targets, func(target plan.Target) bool { return b.Registers[target.Column].ContainsRowAddress })
 	}
-	return containsTID(expr.Type)
+	return slices.ContainsFunc(expr.Args, func(argument *plan.Expr) bool {
+		// A field of a row, or a function of it, may not depend on the row's ctid.
+		isPartial := expr.Kind != plan.ExprCast && expr.Type.Family != types.FamilyRecord && expr.Type.Element == nil
+		return b.containsRowAddress(argument) && (argument.Type.Family != types.FamilyRecord || !isPartial)
+	})
 }
 
 func containsTID(t *types.Type) bool {

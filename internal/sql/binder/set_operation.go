@@ -90,6 +90,7 @@ func (b *Binder) newValuesSource(rows [][]*plan.Expr, columnTypes []*types.Type)
 	source := &plan.Source{Kind: plan.SourceValues, Rows: rows}
 	for i, columnType := range columnTypes {
 		column := plan.Column{Name: "column" + strconv.Itoa(i+1), Type: columnType}
+		column.ContainsRowAddress = slices.ContainsFunc(rows, func(row []*plan.Expr) bool { return b.containsRowAddress(row[i]) })
 		source.Columns = append(source.Columns, b.NewRegister(column))
 	}
 	for _, row := range rows {

@@ -20,7 +20,7 @@ type Column struct {
 	// TableOID and Number identify the table column that the value originates from; they are 0 otherwise.
 	TableOID types.OID
 	Number   int16
-	// ContainsRowAddress is set for a result of a query that contains a ctid, or is converted from one.
+	// ContainsRowAddress is set for a result of a query that contains a ctid, or is computed from one.
 	ContainsRowAddress bool
 }
 

@@ -1,7 +1,7 @@
-"""A deduplication by the text of ctid deletes the row that PostgreSQL keeps, once the text has passed through a function or table.
+"""A deduplication by the text of ctid deletes the row that PostgreSQL keeps, once the text has been stored in a table.
 
 Promise: docs/queries.md: ordering a tid gives 0A000; other queries have the results of PostgreSQL 17.
-Cause: ctid follows the primary key, and containsRowAddress does not follow calls, scalar subqueries, VALUES, unnest or stored columns.
+Cause: ctid follows the primary key, and containsRowAddress does not follow stored columns.
 CONTROL=1 inserts in key order.
 """
 import psycopg
