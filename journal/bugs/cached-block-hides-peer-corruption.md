@@ -2,11 +2,12 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A row that is intact on one node becomes unreadable for good, because a peer's block cache hides its own corruption when it confirms its replica.
+**How it showed.** A row that is intact on one node becomes unreadable for good, because a peer's block cache hides its own corruption when it confirms its replica.
 
-**Cause,** as read in the code. The verification that precedes a confirmation reads through the block cache (`internal/storage/replica/repair_source.go`), and a quarantined replica supplies
-no keys, even intact ones (`isRepairSource`).
+**Cause.** The verification that precedes a confirmation read through the block cache, and a quarantined replica [supplied no keys](quarantined-replica-cannot-repair.md).
 
-**Open.** No fix has been tried.
+**Fix.** `Engine.VerifySpan` reads the range's blocks from the disk, as the scrubber does. That includes filters and overwritten versions.
 
-**Test.** The expected failure test/bugs/operations/cached_block_hides_peer_corruption.
+**Cost.** A confirmation reads the index and the filter of each table that overlaps the range.
+
+**Tests.** `TestCachedBlockIsNotConfirmed`, `TestVerificationReadsOnlyTheBlocksOfItsSpan`, test/bugs/operations/cached_block_hides_peer_corruption.

@@ -2,12 +2,13 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A corrupt table is never repaired if a peer needs over 60 s to read the range, and its rows stay unreadable beside two intact replicas.
+**How it showed.** A corrupt table is never repaired if a peer needs over 60 s to read the range, and its rows stay unreadable beside two intact replicas.
 
-**Cause,** as read in the code. `tickDamage` in `internal/storage/replica/damage.go` calls `startInspection` every `inspectionIntervalTicks` (60 s), which draws a new `inspectionID` and
-empties `confirmedBoundsVersions`, and `handleIntactAnswer` drops an answer with an earlier ID. So the confirmations of all affected ranges must be requested and answered within one
-interval. Until the patch, the leader only redirects the failed request (`internal/storage/concurrency/reply.go`, `reply`), and keeps its leadership.
+**Cause.** The node inspects its damage every 60 s. Each inspection drew a new ID, and answers with an earlier one were dropped. Until the patch, the node kept its leadership.
 
-**Open.** No fix has been tried.
+**Fix.** The ID stays while the damage is the same. A peer reads its replica once for each ID, and repeats its answer at once, so a confirmation is still at most 60 s old.
+A node whose repair needs more than a copy hands over the affected leaderships.
 
-**Test.** The expected failure test/bugs/operations/large_range_corruption_is_never_repaired.
+**Cost.** If all replicas of a range stay corrupt, its leadership moves every 3 s.
+
+**Tests.** `TestVerificationMayOutlastInspections`, test/bugs/operations/large_range_corruption_is_never_repaired.

@@ -2,13 +2,14 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** One flipped bit in a row of a small table file stops the node, again after each start, although two peers have the row.
+**How it showed.** One flipped bit in a row of a small table file stops the node, again after each start, although two peers have the row.
 
-**Cause,** as read in the code. `findDamagedBlocks` in `internal/storage/engine/damage.go` needs an uncompressed placeholder block of exactly the corrupt block's length, and that holds the
-block's first key. Otherwise `replaceTable` in `internal/storage/engine/patch.go` needs a placeholder table of exactly the file's size, and returns `ErrCorrupt` ("no placeholder has its
-size") if `makePlaceholder` finds none. That is so for a compressed key that is longer than the file, and for some sizes with any key (1004, 1006 to 1008, 1135 to 1137, 1715, 1716, 17093,
-66296 and more for a key of 44 bytes). The scrubber finds the table again 10 s after each start, so the operator must discard the whole data directory.
+**Cause.** The placeholder for a whole table held the table's first key uncompressed, and padded its value to the file's size. No padding fits if that key is
+longer than the file, nor for some sizes with any key.
 
-**Open.** No fix has been tried.
+**Fix.** The placeholder has no key, so it is smaller than any table, and a gap before its footer gives it the exact size. The node also hands over its leaderships
+before it replaces a table and reopens its engine.
 
-**Test.** The expected failure test/bugs/operations/small_corrupt_table_stops_node.
+**Cost.** The replacement starts 1 s later.
+
+**Tests.** `TestTableOfAnySizeIsReplaced`, test/bugs/operations/small_corrupt_table_stops_node.

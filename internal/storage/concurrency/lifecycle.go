@@ -215,6 +215,10 @@ func (o *operation) listDatabases(list *message.List) {
 			return len(details.Databases) < list.Limit, err
 		})
 	})
+	if needsRedirect(err) {
+		o.responder.Redirect()
+		return
+	}
 	reply := (&message.Response{Details: details}).Append(nil)
 	if err != nil {
 		reply = encodeFailure(err)

@@ -35,6 +35,11 @@ func encodeFailure(err error) []byte {
 	return response.Append(nil)
 }
 
+// needsRedirect reports whether another replica, or this one after a repair, can serve a request that failed with err.
+func needsRedirect(err error) bool {
+	return errors.Is(err, errNotLeader) || err != nil && engine.IsDiskFailure(err)
+}
+
 // reply sends the outcome of an attempt that proposed nothing. What it says about the database is released only after
 // the leadership is confirmed.
 func (a *attempt) reply(err error) {
@@ -42,7 +47,7 @@ func (a *attempt) reply(err error) {
 	// A later leadership or the replica's removal may have changed what the attempt read. Neither the view nor a delegated
 	// or skipped confirmation would show that.
 	isOutdated := a.view != nil && a.view.leader.isStopped.Load() && !op.hasTrait(skipsConfirm)
-	if isOutdated || errors.Is(err, errNotLeader) || err != nil && engine.IsDiskFailure(err) {
+	if isOutdated || needsRedirect(err) {
 		op.redirect()
 		return
 	}

@@ -69,16 +69,27 @@ type Damage struct {
 	patches []blockPatch
 }
 
+// IsEqual reports whether two inspections have found the same damage.
+func (d *Damage) IsEqual(other *Damage) bool {
+	return d.Path == other.Path && slices.EqualFunc(d.Spans, other.Spans, func(left, right keys.Span) bool {
+		return left.ContainsSpan(right) && right.ContainsSpan(left)
+	})
+}
+
 // ListClusterSpans returns the cluster keys that Spans cover in any space.
 func (d *Damage) ListClusterSpans() (spans []keys.Span) {
 	for _, stored := range d.Spans {
-		if len(stored.Start) >= keys.SpaceLength && bytes.HasPrefix(stored.End, stored.Start[:keys.SpaceLength]) {
-			spans = append(spans, keys.Span{Start: stored.Start[keys.SpaceLength:], End: stored.End[keys.SpaceLength:]})
-		} else {
-			spans = append(spans, keys.ClusterSpan)
-		}
+		spans = append(spans, GetClusterSpan(stored))
 	}
 	return spans
+}
+
+// GetClusterSpan returns the cluster keys that a span of stored keys covers in any space.
+func GetClusterSpan(stored keys.Span) keys.Span {
+	if len(stored.Start) >= keys.SpaceLength && bytes.HasPrefix(stored.End, stored.Start[:keys.SpaceLength]) {
+		return keys.Span{Start: stored.Start[keys.SpaceLength:], End: stored.End[keys.SpaceLength:]}
+	}
+	return keys.ClusterSpan
 }
 
 // LocateDamage reads the suspect tables, and modifies none. It returns ErrCorrupt for damage that no peer can repair. Calls
@@ -145,43 +156,63 @@ func readBlock(reader *sstable.Reader, handle block.Handle) ([]byte, error) {
 	return bytes.Clone(buffer.BlockData()), nil
 }
 
+// dataBlock has keys from lowerBound to upperBound, inclusive.
+type dataBlock struct {
+	handle                 block.Handle
+	lowerBound, upperBound []byte
+}
+
+func (b dataBlock) getSpan() keys.Span {
+	return keys.Span{Start: b.lowerBound, End: keys.MakeSuccessor(b.upperBound)}
+}
+
+func (e *Engine) listDataBlocks(reader *sstable.Reader, table *pebble.SSTableInfo, layout *sstable.Layout) (blocks []dataBlock, _ error) {
+	bounds := [][]byte{table.Smallest.UserKey}
+	for _, handle := range layout.Index {
+		data, err := readBlock(reader, handle)
+		if err != nil {
+			return nil, err
+		}
+		var iterator colblk.IndexIter
+		if err := iterator.Init(e.options.Comparer, data, block.NoTransforms); err != nil {
+			return nil, err
+		}
+		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
+			bounds = append(bounds, iterator.Separator())
+		}
+	}
+	bounds[len(bounds)-1] = table.Largest.UserKey
+	for index, data := range layout.Data {
+		blocks = append(blocks, dataBlock{handle: data.Handle, lowerBound: bounds[index], upperBound: bounds[index+1]})
+	}
+	return blocks, nil
+}
+
 // findDamagedBlocks adds the corrupt data blocks to damage. It returns a corruption error if patches cannot repair the table.
 func (e *Engine) findDamagedBlocks(reader *sstable.Reader, damage *Damage) error {
 	layout, err := reader.Layout()
 	if err != nil {
 		return err
 	}
-	// The keys of data block i are between bounds[i] and bounds[i+1], inclusive.
-	bounds := [][]byte{damage.table.Smallest.UserKey}
-	for _, handle := range layout.Index {
-		data, err := readBlock(reader, handle)
-		if err != nil {
-			return err
-		}
-		var iterator colblk.IndexIter
-		if err := iterator.Init(e.options.Comparer, data, block.NoTransforms); err != nil {
-			return err
-		}
-		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-			bounds = append(bounds, iterator.Separator())
-		}
+	blocks, err := e.listDataBlocks(reader, &damage.table, layout)
+	if err != nil {
+		return err
 	}
-	bounds[len(bounds)-1] = damage.table.Largest.UserKey
-	for index, data := range layout.Data {
-		_, readError := readBlock(reader, data.Handle)
+	for _, data := range blocks {
+		_, readError := readBlock(reader, data.handle)
 		if readError == nil {
 			continue
 		} else if !pebble.IsCorruptionError(readError) {
 			return readError
 		}
 		// The key is unique, because a compaction panics on two versions of a key with one sequence number.
-		key := binary.AppendUvarint(slices.Concat(bounds[index], []byte{0, 0}), uint64(damage.table.BackingSSTNum))
-		placeholder := e.makePlaceholderBlock(pebble.MakeInternalKey(key, damage.table.SmallestSeqNum, pebble.InternalKeyKindDelete), int(data.Length))
-		if placeholder == nil || bytes.Compare(key, bounds[index+1]) >= 0 {
+		key := binary.AppendUvarint(slices.Concat(data.lowerBound, []byte{0, 0}), uint64(damage.table.BackingSSTNum))
+		placeholder := e.makePlaceholderBlock(pebble.MakeInternalKey(key, damage.table.SmallestSeqNum, pebble.InternalKeyKindDelete), int(data.handle.Length))
+		if placeholder == nil || bytes.Compare(key, data.upperBound) >= 0 {
 			return readError
 		}
-		damage.Spans = append(damage.Spans, keys.Span{Start: bounds[index], End: keys.MakeSuccessor(bounds[index+1])})
-		damage.patches = append(damage.patches, blockPatch{offset: int64(data.Offset), data: placeholder})
+		damage.Spans = append(damage.Spans, data.getSpan())
+		damage.patches = append(damage.patches, blockPatch{offset: int64(data.handle.Offset), data: placeholder})
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -95,6 +96,93 @@ func TestScrubbedDamageIsLocatedAndPatched(t *testing.T) {
 			require.Equal(t, test.expected == nil, lostRowCount < testRowCount/5, "lostRowCount is %d", lostRowCount)
 			require.NoError(t, engine.GetFailure())
 		})
+	}
+}
+
+// openEngineWithTable flushes the writes of fill to one table, and flips a bit of it at offset, which counts from the end if negative.
+func openEngineWithTable(t *testing.T, offset int, fill func(*pebble.DB) error) *Engine {
+	engine := openDirectory(t, t.TempDir())
+	require.NoError(t, fill(engine.DB))
+	require.NoError(t, engine.Flush())
+	levels, err := engine.DB.SSTables(pebble.WithKeyRangeFilter(keys.ReplicatedSpaces.Start, keys.ReplicatedSpaces.End))
+	require.NoError(t, err)
+	path := engine.getTablePath(&slices.Concat(levels...)[0])
+	data, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.NoError(t, engine.Close())
+	data[(offset+len(data))%len(data)] ^= 1
+	require.NoError(t, os.WriteFile(path, data, 0o600))
+	return openDirectory(t, engine.Directory)
+}
+
+func makeRandomValue(length int) []byte {
+	value := make([]byte, length)
+	_, _ = rand.Read(value)
+	return value
+}
+
+func TestTableOfAnySizeIsReplaced(t *testing.T) {
+	key := keys.DataSpace.AppendKey(nil, []byte{2})
+	fills := map[string]func(*pebble.DB) error{
+		"deletion":       func(db *pebble.DB) error { return db.Delete(key, pebble.NoSync) },
+		"range deletion": func(db *pebble.DB) error { return db.DeleteRange(key, keys.MakeSuccessor(key), pebble.NoSync) },
+		"compressed key": func(db *pebble.DB) error { return db.Set(slices.Concat(key, make([]byte, 4000)), nil, pebble.NoSync) },
+	}
+	// The lengths of a table's offsets change within these sizes.
+	for length := 0; length < 400; length += 13 {
+		fills[fmt.Sprint("value of ", length)] = func(db *pebble.DB) error { return db.Set(key, makeRandomValue(length), pebble.NoSync) }
+	}
+	for name, fill := range fills {
+		t.Run(name, func(t *testing.T) {
+			engine := openEngineWithTable(t, -1, fill)
+			require.NoError(t, engine.continueScrubPass(t.Context(), new(scrubProgress)))
+			damages, err := engine.LocateDamage()
+			require.NoError(t, err)
+			require.ErrorIs(t, engine.PatchTable(damages[0]), ErrTableReplaced)
+			require.NoError(t, engine.Close())
+			engine = openDirectory(t, engine.Directory)
+			defer engine.Close()
+			isIntact, err := engine.VerifySpan(t.Context(), keys.ClusterSpan)
+			require.NoError(t, err)
+			require.True(t, isIntact)
+			value, err := engine.Get(key)
+			require.NoError(t, err)
+			require.Nil(t, value)
+			require.NoError(t, engine.ReclaimSpace(t.Context()))
+			require.NoError(t, engine.SetDurably(key, key))
+			require.NoError(t, engine.DB.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			require.NoError(t, engine.GetFailure())
+		})
+	}
+}
+
+// Pebble's own error names the flipped bit, after a search whose duration grows with the block.
+func TestCorruptBlockIsRejectedBeforePebbleSearchesIt(t *testing.T) {
+	const expected = "bytes at offset 0 of"
+	engine := openEngineWithTable(t, 1000, func(db *pebble.DB) error { return db.Set(makeRowKey(0), makeRandomValue(1<<20), pebble.NoSync) })
+	defer engine.Close()
+	checkpointPath := t.TempDir() + "/checkpoint"
+	require.NoError(t, engine.DB.Checkpoint(checkpointPath))
+	checkpoint, err := engine.OpenCheckpoint(checkpointPath)
+	require.NoError(t, err)
+	defer checkpoint.Close()
+	for _, database := range []*pebble.DB{engine.DB, checkpoint} {
+		_, _, err := database.Get(makeRowKey(0))
+		require.True(t, pebble.IsCorruptionError(err))
+		require.ErrorContains(t, err, expected)
+	}
+	require.Len(t, engine.ListSuspectTables(), 1)
+	require.ErrorContains(t, engine.readTableFile(engine.ListSuspectTables()[0], engine.yieldProcessor, (*sstable.Reader).ValidateBlockChecksums), expected)
+}
+
+func TestVerificationReadsOnlyTheBlocksOfItsSpan(t *testing.T) {
+	engine := openCorruptEngine(t, makeRowKey(0), func(*sstable.Layout) uint64 { return 10 })
+	defer engine.Close()
+	for _, firstIndex := range []int{testRowCount / 2, 0} {
+		isIntact, err := engine.VerifySpan(t.Context(), keys.Span{Start: makeRowKey(firstIndex)[keys.SpaceLength:], End: keys.ClusterSpan.End})
+		require.NoError(t, err)
+		require.Equal(t, firstIndex > 0, isIntact)
+		require.Equal(t, firstIndex == 0, engine.HasSuspectTables())
 	}
 }
 

@@ -113,7 +113,7 @@ func Open(options Options) (*Engine, error) {
 		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
 	}
 	engine.monitor = &monitoredFS{FS: options.FS, failure: engine.failure}
-	options.FS = engine.monitor
+	options.FS = verifiedFS{engine.monitor}
 	engine.options = makePebbleOptions(options, engine.failure)
 	engine.options.Experimental.SpanPolicyFunc = engine.findTableEnd
 	scheduler := newCompactionScheduler()

@@ -3,6 +3,7 @@ package engine
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/objstorage"
@@ -22,49 +23,48 @@ type blockPatch struct {
 	data   []byte
 }
 
-// makePlaceholder returns the part that extract selects from a table with a deletion of key, padded so that the part has
-// length bytes. It returns nil if no padding gives that length.
-func (e *Engine) makePlaceholder(key pebble.InternalKey, length int, extract func(table []byte) []byte) []byte {
-	// The lengths of offsets depend on the padding, so that it takes a few corrections.
-	const maxAttemptCount = 8
+// makeTable returns a table without a filter, and its layout.
+func (e *Engine) makeTable(addKeys func(sstable.RawWriter) error) ([]byte, *sstable.Layout, error) {
 	options := e.options.MakeWriterOptions(0, e.DB.TableFormat())
 	options.Compression, options.FilterPolicy = sstable.NoCompression, nil
+	var object objstorage.MemObj
+	writer := sstable.NewRawWriter(&object, options)
+	if err := errors.Join(addKeys(writer), writer.Close()); err != nil {
+		return nil, nil, err
+	}
+	reader, err := sstable.NewMemReader(object.Data(), e.options.MakeReaderOptions())
+	if err != nil {
+		return nil, nil, err
+	}
+	defer reader.Close()
+	layout, err := reader.Layout()
+	return object.Data(), layout, err
+}
+
+// makePlaceholderBlock returns a data block of length bytes that deletes key, and its trailer. It returns nil if no padding gives
+// that length.
+func (e *Engine) makePlaceholderBlock(key pebble.InternalKey, length int) []byte {
+	// The lengths of offsets depend on the padding, so that it takes a few corrections.
+	const maxAttemptCount = 8
 	for attempt, paddingLength := 0, 1; attempt < maxAttemptCount && paddingLength >= 0; attempt++ {
-		var object objstorage.MemObj
-		writer := sstable.NewRawWriter(&object, options)
-		err := writer.Add(pebble.MakeInternalKey(key.UserKey, key.SeqNum(), pebble.InternalKeyKindDelete), make([]byte, paddingLength), false)
-		if errors.Join(err, writer.Close()) != nil {
+		table, layout, err := e.makeTable(func(writer sstable.RawWriter) error { return writer.Add(key, make([]byte, paddingLength), false) })
+		if err != nil {
 			return nil
+		} else if int(layout.Data[0].Length) == length {
+			return table[:length+block.TrailerLen]
 		}
-		part := extract(object.Data())
-		if len(part) == length {
-			return part
-		}
-		paddingLength += length - len(part)
+		paddingLength += length - int(layout.Data[0].Length)
 	}
 	return nil
 }
 
-// makePlaceholderBlock returns a data block of length bytes and its trailer, or nil.
-func (e *Engine) makePlaceholderBlock(key pebble.InternalKey, length int) []byte {
-	return e.makePlaceholder(key, length+block.TrailerLen, func(table []byte) []byte {
-		reader, err := sstable.NewMemReader(table, e.options.MakeReaderOptions())
-		if err != nil {
-			return nil
-		}
-		defer reader.Close()
-		layout, err := reader.Layout()
-		if err != nil {
-			return nil
-		}
-		return table[:layout.Data[0].Length+block.TrailerLen]
-	})
-}
+// NeedsReopening reports whether PatchTable returns ErrTableReplaced.
+func (d *Damage) NeedsReopening() bool { return d.patches == nil }
 
 // PatchTable makes a damaged table readable. The caller must have recorded durably that it uses no key of damage.Spans before
 // replacing it. An interrupted call leaves a corrupt table. The result is ErrTableReplaced if more than data blocks was damaged.
 func (e *Engine) PatchTable(damage *Damage) error {
-	if damage.patches == nil {
+	if damage.NeedsReopening() {
 		return e.replaceTable(damage)
 	}
 	// If a compaction has just removed the table, this creates a file that the next start removes.
@@ -84,12 +84,16 @@ func (e *Engine) writePatches(path string, patches []blockPatch) error {
 	return errors.Join(err, file.Sync(), file.Close())
 }
 
-// replaceTable keeps the table's size, which Pebble compares with its manifest. Open readers keep the old file.
+// replaceTable writes a table without keys, which is smaller than any other. A gap before its footer keeps the size that Pebble
+// compares with its manifest. Open readers keep the old file.
 func (e *Engine) replaceTable(damage *Damage) error {
-	placeholder := e.makePlaceholder(damage.table.Smallest, int(damage.table.Size), func(table []byte) []byte { return table })
-	if placeholder == nil {
+	empty, layout, err := e.makeTable(func(sstable.RawWriter) error { return nil })
+	if err != nil {
+		return err
+	} else if uint64(len(empty)) > damage.table.Size {
 		return fmt.Errorf("%w: file %q is corrupt, and no placeholder has its size of %d bytes", ErrCorrupt, damage.Path, damage.table.Size)
 	}
+	placeholder := slices.Insert(empty, int(layout.Footer.Offset), make([]byte, int(damage.table.Size)-len(empty))...)
 	temporaryPath := damage.Path + ".placeholder"
 	if err := e.writePatches(temporaryPath, []blockPatch{{data: placeholder}}); err != nil {
 		return err

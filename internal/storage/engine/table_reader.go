@@ -60,7 +60,8 @@ func (e *Engine) readTableFile(path string, afterRead func(byteCount int) error,
 		return err
 	}
 	bypassPageCache(file)
-	readable, err := sstable.NewSimpleReadable(&windowedFile{File: file, window: make([]byte, 0, windowBytes), afterRead: afterRead})
+	windowed := &windowedFile{File: file, window: make([]byte, 0, windowBytes), afterRead: afterRead}
+	readable, err := sstable.NewSimpleReadable(verifiedFile{File: windowed, path: path})
 	if err != nil {
 		return errors.Join(err, file.Close())
 	}

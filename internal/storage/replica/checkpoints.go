@@ -173,9 +173,7 @@ func (s *Store) findNewestCheckpoint(span keys.Span) (*Checkpoint, error) {
 
 func (s *Store) openCheckpoint(checkpoint *Checkpoint, read func(pebble.Reader) error) error {
 	path, _ := s.getCheckpointPaths(checkpoint)
-	// The default listener ends the process. The failed read returns the same error.
-	listener := &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}
-	database, err := pebble.Open(path, &pebble.Options{FS: s.config.Engine.FS, ReadOnly: true, EventListener: listener})
+	database, err := s.config.Engine.OpenCheckpoint(path)
 	isCorrupt := pebble.IsCorruptionError(err)
 	if err == nil {
 		readError := read(database)

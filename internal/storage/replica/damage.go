@@ -26,20 +26,25 @@ const (
 	sourceQueryIntervalTicks, slowSourceQueryIntervalTicks = 3, 30
 	// spanCopyTimeoutTicks precede the queries that make peers read whole replicas.
 	spanCopyTimeoutTicks = 6
-	// inspectionIntervalTicks bounds the reads of a table that stays damaged.
+	// inspectionIntervalTicks bounds the reads of a table that stays damaged, and the age of a peer's answer.
 	inspectionIntervalTicks = 600
+	// reopeningDelayTicks is the time in which a node hands over its leaderships before it replaces a table.
+	reopeningDelayTicks = 10
 )
 
 // damageTracker is the state of steps 1 to 4.
 type damageTracker struct {
 	damages []*engine.Damage
-	// inspectionID identifies the inspection that found damages, and the maps hold the peers' answers since.
+	// inspectionID identifies the first inspection that found damages, and is zero after a patch. The maps hold the peers'
+	// answers since the last inspection.
 	inspectionID            uint64
 	inspectionTick          int
 	spanCopies              map[kv.RangeID]*spanCopy
 	confirmedBoundsVersions map[kv.RangeID]uint64
 	// No snapshot is installed while isPatching, because that would end a quarantine before its keys change.
-	isInspecting, isPatching bool
+	// None starts while isPatchDue either, so that overlapping installations cannot postpone the patch without end.
+	isInspecting, isPatchDue, isPatching bool
+	handoverTickCount                    int
 }
 
 // replicaReference is the payload of the records of repairs.
@@ -91,6 +96,7 @@ func (s *Store) IsDamaged(span keys.Span) bool {
 
 func (s *Store) tickDamage() {
 	tracker, storageEngine := &s.damage, s.config.Engine
+	tracker.isPatchDue = false
 	if tracker.isInspecting || tracker.isPatching || !storageEngine.HasSuspectTables() {
 		return
 	}
@@ -102,10 +108,16 @@ func (s *Store) tickDamage() {
 	isInstalling := slices.ContainsFunc(s.incomingSnapshots, func(incoming *incomingSnapshot) bool { return incoming.plan != nil })
 	for _, damage := range tracker.damages {
 		affected := slices.DeleteFunc(s.directory.byStartKey.Values(), func(r *replica) bool { return !isDamagedBy(r, damage) })
-		if s.collectSources(affected) && !isInstalling {
-			s.startPatch(damage, affected)
-			return
+		if tracker.isPatchDue = s.collectSources(affected); !tracker.isPatchDue {
+			continue
 		}
+		if damage.NeedsReopening() && tracker.handoverTickCount < reopeningDelayTicks {
+			tracker.handoverTickCount++
+			s.shedLeaderships()
+		} else if !isInstalling {
+			s.startPatch(damage, affected)
+		}
+		return
 	}
 }
 
@@ -116,8 +128,13 @@ func (s *Store) startInspection() {
 		damages, err = s.config.Engine.LocateDamage()
 		return err
 	}, func() {
+		// A peer may need many intervals to verify a replica, and does so once for each ID.
+		inspectionID := s.damage.inspectionID
+		if inspectionID == 0 || !slices.EqualFunc(damages, s.damage.damages, (*engine.Damage).IsEqual) {
+			inspectionID = s.random.Uint64() | 1
+		}
 		s.damage = damageTracker{
-			damages: damages, inspectionID: s.random.Uint64(), inspectionTick: s.tickCount,
+			damages: damages, inspectionID: inspectionID, inspectionTick: s.tickCount,
 			spanCopies: map[kv.RangeID]*spanCopy{}, confirmedBoundsVersions: map[kv.RangeID]uint64{},
 		}
 		var spans []keys.Span
@@ -144,8 +161,22 @@ func (s *Store) collectSources(affected []*replica) bool {
 		if tickCount%intervalTicks == 1 {
 			s.sendSourceQueries(r, tickCount > spanCopyTimeoutTicks)
 		}
+		if tickCount%slowSourceQueryIntervalTicks == spanCopyTimeoutTicks {
+			s.shedDamagedLeadership(r)
+		}
 	}
 	return isComplete
+}
+
+// shedDamagedLeadership lets a peer serve the damaged keys while their repair lasts. It interrupts no snapshot, because the
+// successor may be damaged too, and hand back.
+func (s *Store) shedDamagedLeadership(r *replica) {
+	if s.checkIdleLeader(r) != nil || slices.ContainsFunc(s.outgoingSnapshots, func(outgoing *outgoingSnapshot) bool { return outgoing.leader == r }) {
+		return
+	}
+	if successor := s.chooseSuccessor(r); successor != 0 {
+		s.shedLeadership(r, successor)
+	}
 }
 
 func (s *Store) sendSourceQueries(r *replica, needsConfirmation bool) {
@@ -208,7 +239,7 @@ func (s *Store) startPatch(damage *engine.Damage, affected []*replica) {
 		}
 		return s.config.Engine.PatchTable(damage)
 	}, func() {
-		s.damage.isPatching = false
+		s.damage.isPatching, s.damage.inspectionID = false, 0
 		s.startInspection()
 	})
 }

@@ -13,11 +13,13 @@ import (
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/engine"
 )
 
 // A quarantined replica has an intact log and rangeState, but arbitrary keys. It votes, appends and applies as before, so
-// every quorum stays. It has no leadership, sends no snapshot and reports no checksum. Splits and merges pass the quarantine on,
-// and only the installation of a snapshot ends it. See journal/scrubbing.md.
+// every quorum stays. It has no leadership, sends no snapshot and reports no checksum, but it supplies its valid
+// keys to the repair of a peer. Splits and merges pass the quarantine on, and only the installation of a snapshot ends it.
+// See journal/scrubbing.md.
 
 const (
 	// A quarantined replica repeats its request for a snapshot, which the leader forgets after repairRequestExpiryTicks.
@@ -79,8 +81,8 @@ type quarantineRecord struct {
 	Spans []keys.Span `json:"spans,omitempty"`
 }
 
-// listCorruptSpans returns the keys of r that are unreadable, or arbitrary since a patch.
-func (s *Store) listCorruptSpans(r *replica) ([]keys.Span, error) {
+// listArbitrarySpans returns spans that cover the keys of r that are arbitrary since a patch, a split or a merge.
+func (s *Store) listArbitrarySpans(r *replica) ([]keys.Span, error) {
 	var record quarantineRecord
 	encoded, err := s.config.Engine.Get(appendLocalKey(nil, quarantineKind, r.rangeID))
 	if encoded != nil {
@@ -88,10 +90,26 @@ func (s *Store) listCorruptSpans(r *replica) ([]keys.Span, error) {
 	}
 	if r.isQuarantined && record.Spans == nil {
 		return []keys.Span{r.descriptor.Span}, err
-	} else if damagedSpans := s.damagedSpans.Load(); damagedSpans != nil {
-		record.Spans = append(record.Spans, *damagedSpans...)
 	}
-	return slices.DeleteFunc(record.Spans, func(span keys.Span) bool { return !span.Overlaps(r.descriptor.Span) }), err
+	return record.Spans, err
+}
+
+// hasArbitraryKeys reports whether r must not supply its part of storedSpans.
+func (s *Store) hasArbitraryKeys(r *replica, storedSpans []keys.Span) bool {
+	arbitrarySpans, err := s.listArbitrarySpans(r)
+	return !s.checkError(err) || slices.ContainsFunc(storedSpans, func(stored keys.Span) bool {
+		requested := engine.GetClusterSpan(stored).Intersect(r.descriptor.Span)
+		return !requested.IsEmpty() && slices.ContainsFunc(arbitrarySpans, requested.Overlaps)
+	})
+}
+
+// listCorruptSpans returns the keys of r that are unreadable or arbitrary.
+func (s *Store) listCorruptSpans(r *replica) ([]keys.Span, error) {
+	spans, err := s.listArbitrarySpans(r)
+	if damagedSpans := s.damagedSpans.Load(); damagedSpans != nil {
+		spans = append(spans, *damagedSpans...)
+	}
+	return slices.DeleteFunc(spans, func(span keys.Span) bool { return !span.Overlaps(r.descriptor.Span) }), err
 }
 
 // quarantineDamage is quarantineReplica before a patch. It records which keys stay valid for a forced recovery.

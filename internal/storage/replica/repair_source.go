@@ -55,23 +55,35 @@ func (s *Store) startSourceRead(queue *sourceQueue, newReader sourceReader) {
 }
 
 func (s *Store) isRepairSource(r *replica) bool {
-	return r != nil && !r.isDestroyed && r.isInitialized() && !r.isQuarantined && r.pendingTombstone == 0 && !s.isSuspended(r)
+	return r != nil && !r.isDestroyed && r.isInitialized() && r.pendingTombstone == 0 && !s.isSuspended(r)
 }
 
-// newIntactReader confirms a replica only after reading all of it, because the scrubber may not have found its damage yet.
-// It compares the end of the log, because a follower defers its application.
+// verification identifies the damage of a peer, and the bounds of the replica that was read for it.
+type verification struct{ inspectionID, boundsVersion uint64 }
+
+// newIntactReader confirms a replica only after reading all of it from the disk, because the scrubber may not have found its
+// damage yet. It compares the end of the log, because a follower defers its application.
 func (s *Store) newIntactReader(r *replica, query sourceQuery) (read func(pebble.Reader) error, sendAnswer func()) {
-	span := r.descriptor.Span
-	if r.log.GetLastIndex() < query.AppliedIndex || r.boundsVersion < query.BoundsVersion || s.IsDamaged(span) {
+	span, current := r.descriptor.Span, verification{query.InspectionID, r.boundsVersion}
+	isUsable := func() bool { return !r.isQuarantined && !s.IsDamaged(span) }
+	if r.log.GetLastIndex() < query.AppliedIndex || r.boundsVersion < query.BoundsVersion || !isUsable() {
 		return nil, nil
 	}
-	read = func(reader pebble.Reader) error {
-		return scanSpaces(reader, keys.ReplicatedSpaces, span, func(_, _ []byte) bool { return !s.isHalted.Load() })
+	isIntact := r.verifications[query.from] == current
+	read = func(pebble.Reader) (err error) {
+		if !isIntact {
+			isIntact, err = s.config.Engine.VerifySpan(s.lifetime, span)
+		}
+		return err
 	}
 	return read, func() {
-		if !s.IsDamaged(span) {
-			s.sendReplicaReference(query.from, intactAnswerRecord, query.replicaReference)
+		if !isIntact || !isUsable() {
+			return
+		} else if r.verifications == nil {
+			r.verifications = map[kv.NodeID]verification{}
 		}
+		r.verifications[query.from] = current
+		s.sendReplicaReference(query.from, intactAnswerRecord, query.replicaReference)
 	}
 }
 

@@ -125,7 +125,7 @@ func (s *Store) planInstallation(from kv.NodeID, offer *snapshotOffer) (installP
 	if r.term.Load() != offer.term {
 		return installPlan{}, snapshotRefused
 	}
-	if s.damage.isPatching || r.isQuarantined && !r.canRewindTo(state) {
+	if r.isQuarantined && !r.canRewindTo(state) {
 		return installPlan{}, snapshotRefused
 	}
 	if !r.isQuarantined && (state.appliedIndex <= r.appliedIndex || r.log.HasEntry(state.appliedIndex, state.appliedTerm)) {
@@ -223,7 +223,7 @@ func (s *Store) startInstallation(incoming *incomingSnapshot) {
 	plan, reply := s.planInstallation(incoming.nodeID, &incoming.snapshotOffer)
 	incoming.isComplete, incoming.isRepair = true, reply == snapshotContinue && plan.replica.isQuarantined
 	// A running compaction of the log truncates it up to an index that may be above the snapshot's.
-	if incoming.isRepair && s.logWriter.isCompacting {
+	if incoming.isRepair && s.logWriter.isCompacting || s.damage.isPatchDue || s.damage.isPatching {
 		s.config.Clock.AfterFunc(tickInterval, func() { s.postUnlessHalted(func() { s.startInstallation(incoming) }) })
 		return
 	}

@@ -30,6 +30,10 @@ type spanCopy struct {
 func (s *Store) newSpanCopyReader(r *replica, query sourceQuery) (read func(pebble.Reader) error, sendAnswer func()) {
 	// The state must be that of the engine snapshot.
 	s.applyBulkTasks()
+	s.commitBatch()
+	if s.hasArbitraryKeys(r, query.StoredSpans) {
+		return nil, nil
+	}
 	answer, span := spanCopy{InspectionID: query.InspectionID, EncodedState: r.appendState(nil)}, r.descriptor.Span
 	read = func(reader pebble.Reader) (err error) {
 		for _, bounds := range query.StoredSpans {

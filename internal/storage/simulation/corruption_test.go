@@ -310,9 +310,6 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 			if !isReadable && c.keepsVoterCount && c.isBlockedByLaggingVoters(corruptRowIndex) {
 				t.Skip("expected failure: journal/bugs/lagging-replica-cannot-repair.md")
 			}
-			if !isReadable && corruptNodeCount > 1 && !c.keepsVoterCount && c.isBlockedByQuarantinedPeer(rowIndexes) {
-				t.Skip("expected failure: journal/bugs/quarantined-replica-cannot-repair.md")
-			}
 			require.True(t, isReadable, "node %d has a corrupt block after %v\n%s", n.id, settleTimeout, c.describeRanges())
 		}
 		c.runFor(5 * time.Second)
@@ -320,24 +317,27 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 	})
 }
 
-// isBlockedByQuarantinedPeer reports whether one of the first two nodes is quarantined, the other cannot read its row of
-// rowIndexes, and no third voter is current.
-func (c *counterCluster) isBlockedByQuarantinedPeer(rowIndexes []int) bool {
-	_, status := c.waitForLeader(makeCounterKey(0))
-	for _, member := range status.Descriptor.Replicas {
-		if member.NodeID > 2 && !member.IsLearner && !slices.Contains(status.ListLaggingNodes(), member.NodeID) {
-			return false
-		}
-	}
-	isBlocked := func(index, peerIndex int) bool {
-		return engine.IsDiskFailure(c.nodes[index].readRow(rowIndexes[index])) && c.nodes[peerIndex].countQuarantinedReplicas() > 0
-	}
-	return isBlocked(0, 1) || isBlocked(1, 0)
+// Node 2 is quarantined and needs a snapshot from node 1, which needs keys from node 2.
+func TestQuarantinedReplicaRepairsAPeer(t *testing.T) {
+	c := newQuarantinedPeerCluster(t, corruptRowIndex-9, corruptRowIndex+9)
+	c.waitUntil(settleTimeout, "both nodes are repaired", func() bool {
+		return !c.nodes[0].engine.HasSuspectTables() && c.nodes[1].countQuarantinedReplicas() == 0
+	})
+	c.nodes[2].start()
+	c.checkRepair()
 }
 
-// This is an expected failure. A fix replaces its assertions with a wait until both nodes are repaired.
-func TestOpenBugQuarantinedReplicaRepairsNoPeer(t *testing.T) {
-	c, rowIndexes := newFilledCluster(t, 3), []int{corruptRowIndex - 9, corruptRowIndex + 9}
+func TestQuarantinedReplicaSuppliesNoPatchedKey(t *testing.T) {
+	c := newQuarantinedPeerCluster(t, corruptRowIndex, corruptRowIndex)
+	c.runFor(20 * time.Second)
+	require.True(t, engine.IsDiskFailure(c.nodes[0].readRow(corruptRowIndex)))
+	c.nodes[2].start()
+	c.checkRepair()
+}
+
+// newQuarantinedPeerCluster has corrupted rowIndexes[i] on node i+1. Node 2 is quarantined, and node 3 is down.
+func newQuarantinedPeerCluster(t *testing.T, rowIndexes ...int) *counterCluster {
+	c := newFilledCluster(t, 3)
 	c.blockSnapshots()
 	c.nodes[1].corruptAndReadRow(rowIndexes[1])
 	c.waitForPatch(c.nodes[1])
@@ -349,9 +349,7 @@ func TestOpenBugQuarantinedReplicaRepairsNoPeer(t *testing.T) {
 	c.nodes[0].start()
 	require.True(t, engine.IsDiskFailure(c.nodes[0].readRow(rowIndexes[0])))
 	c.filter = nil
-	c.runFor(20 * time.Second)
-	require.True(t, c.isBlockedByQuarantinedPeer(rowIndexes), "the expected failure is absent\n%s", c.describeRanges())
-	require.NoError(t, c.nodes[1].readRow(rowIndexes[0]))
+	return c
 }
 
 // The replica applies entries beyond the snapshot's index while it receives that snapshot.

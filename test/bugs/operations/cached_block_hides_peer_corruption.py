@@ -1,11 +1,7 @@
-"""A row that is intact on one node becomes unreadable for good, because a peer's block cache hides its own corruption when it confirms its replica.
+"""Expected: a peer confirms its replica only if that is intact on its disk, whatever its block cache holds.
 
-It takes corruption on all three nodes. Two have the same row flipped on disk, and intact in their block caches. The third has that row intact, but a flipped footer in
-another table. A peer confirms an intact replica, so the third node quarantines its own. The peers restart before their snapshot is sent.
-
-Promise: docs/replication.md: Corrupt tables.
-Cause: the verification that precedes a confirmation reads through the block cache (internal/storage/replica/repair_source.go), and a quarantined replica
-supplies no keys, even intact ones (isRepairSource). CONTROL=1 flips no footer, and the third node then repairs the others.
+Two nodes have the same row flipped on disk, and intact in their block caches. The third has that row intact, but a flipped footer in
+another table. The first two restart while the third waits for a confirmation, and every row must stay readable. CONTROL=1 flips no footer.
 """
 import base64
 import glob

@@ -1,19 +1,6 @@
-"""One flipped bit in a row of 4 MB on the leader blocks its database's reads for minutes, and stalls the other databases of that node.
+"""Expected: a row of 4 MB with one flipped bit on the leader is served beside two intact replicas.
 
-Two intact replicas exist. The app repeats its read with a statement timeout of 3 s, and none succeeds in the 45 s that the case observes.
-The node logs and counts no corruption during that time, and keeps its leaderships. Each
-attempt also blocks the query node's connection to it ("peer does not answer pings"), so a neighbor's point reads take 1 to 8 s again and again.
-
-Promise: docs/replication.md, Corrupt tables: a corrupt block is repaired from a peer while the node serves its other ranges.
-docs/guarantees.md: any two of three connected replicas serve, and latency is bounded whatever the neighbors do.
-
-Cause: on a checksum mismatch, Pebble's block.ValidateChecksum calls bitflip.CheckSliceForBitFlip, which computes the checksum of the whole
-block up to 327,680 times, only for its error message. A large value is one block, so that takes about 20 s of CPU per MB, per read; other
-readers of the block queue behind it. The engine (internal/storage/engine/engine.go, DataCorruption) learns of the corruption only
-afterwards, and LocateDamage (engine/damage.go, findDamagedBlocks) then takes as long again. A point read runs on the connection's goroutine
-(internal/storage/concurrency/operation.go, run), and readMonitor (engine/monitored_fs.go) sees no stall, because the file read has returned.
-
-With CONTROL=1 the corrupt row has 4 kB, and is served within a few seconds.
+The app repeats its read with a statement timeout of 3 s, while a neighbor on the same node makes point reads. With CONTROL=1 the row has 4 kB.
 """
 import collections
 import os

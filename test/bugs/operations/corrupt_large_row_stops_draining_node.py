@@ -1,15 +1,6 @@
-"""One flipped bit in a row of 4 MB stops a follower's node when its replica is moved away, as by the drain that the manual recommends.
+"""Expected: a follower with one flipped bit in a row of 4 MB is drained, and keeps running.
 
-The row is in the first block of its range. The node exits with "the disk has stalled", although its disk answers every read at once.
-
-Promise: docs/replication.md, Corrupt tables: a corrupt block is repaired while the node serves its other ranges; docs/operations.md, Change the cluster: a drain empties the node.
-
-Cause: internal/storage/replica/removal.go, destroyReplica, runs in the Raft loop, and calls listClearedSpans and scan.go, listStoredSpans,
-which read the range's first block of each space. On a checksum mismatch, Pebble's bitflip.CheckSliceForBitFlip computes the checksum of the
-whole block up to 327,680 times, which takes about 20 s per MB. All ranges of the node stop meanwhile, and tick.go, checkStall, ends it after 30 s.
-See also corrupt_large_row_blocks_reads.
-
-With CONTROL=1 the corrupt row has 4 kB, and the drain ends.
+The row is in the first block of its range, which the removal of the replica reads in the Raft loop. With CONTROL=1 the row has 4 kB.
 """
 import os
 import time

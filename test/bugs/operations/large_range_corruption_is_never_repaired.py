@@ -1,19 +1,7 @@
-"""A corrupt table is never repaired if a peer needs over 60 s to read the range, and its rows stay unreadable beside two intact replicas.
+"""Expected: a corrupt table is repaired although a peer needs over 60 s to read the range.
 
-One bit flips in the footer of a table on the leader. The table holds over 1 MiB of the range, so the repair needs a peer that reads
-its whole replica and confirms it. Here that read takes about 80 s: 200 MB in blocks of 8 KiB, at 3 ms per read and without a page
-cache. At 300 MB/s, the same holds for every range above 18 GB, and the default limit is 128 GiB. The peers read their replicas
-again and again, `status` keeps counting a corrupt replica, the corrupt node keeps leading, and reads of the table's rows get 57P03.
-
-Promise: docs/replication.md, Corrupt tables: a corrupt block is repaired from a peer; docs/guarantees.md: any two of three connected
-replicas serve.
-
-Cause: internal/storage/replica/damage.go. tickDamage calls startInspection every inspectionIntervalTicks (60 s), which draws a new
-inspectionID and empties confirmedBoundsVersions, and handleIntactAnswer drops an answer with an earlier ID. So the confirmations of all
-affected ranges must be requested and answered within one interval. Until the patch, the leader only redirects the failed request
-(internal/storage/concurrency/reply.go, reply), and keeps its leadership.
-
-With CONTROL=1 a read takes 0.5 ms, and the table is repaired. Needs root, for FUSE.
+One bit flips in the footer of a table on the leader. The table holds over 1 MiB of the range, so the repair needs a snapshot. The peers
+have 200 MB in blocks of 8 KiB, at 3 ms per read and without a page cache. With CONTROL=1 a read takes 0.5 ms. Needs root, for FUSE.
 """
 import collections
 import ctypes

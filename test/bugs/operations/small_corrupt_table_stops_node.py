@@ -1,17 +1,6 @@
-"""One flipped bit in a row of a small table file stops the node, again after each start, although two peers have the row.
+"""Expected: a corrupt table of any size is repaired from a peer, and its node keeps running.
 
-The database has a row whose primary key is a long, compressible URL, and that row is the first key of a small table file.
-
-Promise (docs/replication.md, Corrupt tables): a corrupt block is repaired from a peer while the node serves its other ranges. Only
-corruption of the log, the manifest or the node's own keys may stop it.
-
-Cause: internal/storage/engine/damage.go, findDamagedBlocks, needs an uncompressed placeholder block of exactly the corrupt block's length,
-and that holds the block's first key. Otherwise internal/storage/engine/patch.go, replaceTable, needs a placeholder table of exactly the
-file's size, and returns ErrCorrupt ("no placeholder has its size") if makePlaceholder finds none. That is so for a compressed key that is
-longer than the file, and for some sizes with any key (1004, 1006 to 1008, 1135 to 1137, 1715, 1716, 17093, 66296 and more for a key of 44 bytes).
-The scrubber finds the table again 10 s after each start, so the operator must discard the whole data directory.
-
-With CONTROL=1 the key is short, and the same flipped bit is repaired.
+The only row of the table has a long, compressible key, which exceeds the file's size. With CONTROL=1 the key is short.
 """
 import base64
 import contextlib

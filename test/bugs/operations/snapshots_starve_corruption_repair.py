@@ -1,18 +1,7 @@
-"""A node that returns with one corrupt block and needs several snapshots neither repairs the block nor catches up.
+"""Expected: a node that returns with one corrupt block and needs many snapshots repairs the block and catches up.
 
-The node was down for more writes than the log retains. One bit has flipped in the first block of the change log's large chunks. Every
-installation reads that block, whichever range it is for, fails, and is offered again. The block is never patched, because some
-installation is always running. So the ranges stay under-replicated beside two intact replicas, and the node spends a core on the attempts.
-
-Promise: docs/replication.md, Corrupt tables: a corrupt block is repaired from a peer while the node serves its other ranges;
-docs/replication.md, Snapshots.
-
-Cause: internal/storage/replica/damage.go, tickDamage, starts no patch while any incoming snapshot has a plan, and
-snapshot_receiver.go, planInstallation, refuses snapshots only during a patch, not while damage waits for one. snapshot_data.go, install,
-calls scan.go, listStoredSpans, which seeks to the first key of every space, also outside the range. Each failed read of the block takes
-seconds (Pebble's search for a flipped bit), and the readers queue, so the installations overlap.
-
-With CONTROL=1 no bit flips, and the node catches up within seconds.
+The node was down for more writes than the log retains. One bit has flipped in the first block of the change log's large chunks, which
+every installation reads. With CONTROL=1 no bit flips.
 """
 import base64
 import glob

@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/storage/replica"
+)
+
+// Only node 1 has the last row intact on its disk.
+func TestCachedBlockIsNotConfirmed(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	c.blockSnapshots()
+	for _, n := range c.nodes[1:] {
+		require.NoError(t, n.scanEngine())
+		n.corruptRow(fillerRowCount - 1)
+		require.NoError(t, n.scanEngine())
+	}
+	c.nodes[0].corruptAndReadRow(0)
+	c.runFor(10 * time.Second)
+	require.Zero(t, c.nodes[0].countQuarantinedReplicas())
+	c.checkRepair()
+}
+
+func TestVerificationMayOutlastInspections(t *testing.T) {
+	const verificationDuration = 150 * time.Second
+	c := newFilledCluster(t, 3)
+	corrupt := c.nodes[0]
+	c.blockSpanCopies()
+	c.nodes[1].extraBackgroundDelay, c.nodes[2].extraBackgroundDelay = verificationDuration, verificationDuration
+	corrupt.corruptAndReadRow(corruptRowIndex)
+	c.runFor(2 * time.Second)
+	require.Nil(t, corrupt.findLeadership(0), "an intact replica serves meanwhile")
+	require.Same(t, corrupt, c.completeIncrement(counterCount-1), "the other range keeps its leader")
+	c.waitUntil(verificationDuration+10*time.Second, "the table is patched", func() bool { return corrupt.store.GetPatchCount() > 0 })
+	c.nodes[1].extraBackgroundDelay, c.nodes[2].extraBackgroundDelay = 0, 0
+	c.runFor(verificationDuration)
+	c.checkRepair()
+}
+
+// Node 3 finds its damage during a slow installation. Installations that overlapped could postpone the patch without end.
+func TestNoInstallationStartsWhileAPatchIsDue(t *testing.T) {
+	const installationDuration = 8 * time.Second
+	c := newFilledCluster(t, 3)
+	corrupt := c.nodes[2]
+	c.completeOperation(makeCounterKey(counterCount-1), bindNode((*replica.Store).TransferLeadership, 2))
+	corrupt.crash()
+	for index := range 2 * truncatingWriteCount {
+		c.completeIncrement(index % 2 * (counterCount - 1))
+	}
+	c.runFor(time.Second)
+	c.filter = func(route link, class replica.MessageClass) bool {
+		return class != replica.BulkClass || route.from != 1
+	}
+	corrupt.start()
+	corrupt.extraBackgroundDelay = installationDuration
+	// A node lists no replica during its installation, which follows the delayed write of each chunk.
+	c.waitUntil(time.Hour, "range 2 is being installed", func() bool { return len(corrupt.store.ListRanges(keys.ClusterSpan)) == 1 })
+	corrupt.extraBackgroundDelay = 0
+	corrupt.corruptAndReadRow(corruptRowIndex)
+	c.runFor(2 * time.Second)
+	c.filter = nil
+	require.False(t, c.runUntil(installationDuration/2, func() bool { return len(corrupt.store.ListRanges(keys.ClusterSpan)) == 0 }), "range 1 is being installed")
+	c.waitUntil(installationDuration, "the table is patched", func() bool { return corrupt.store.GetPatchCount() > 0 })
+	c.checkRepair()
+}
