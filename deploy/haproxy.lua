@@ -39,6 +39,32 @@ core.register_fetches("choose_responding_server", function()
     return #names > 0 and names[math.random(#names)] or ""
 end)
 
+-- After a reload, the former process keeps its connections but runs no health checks. It then uses these results, by server name.
+local probed_statuses = {}
+local PROBE_INTERVAL_SECONDS = 1
+
+-- Returns "UP" if the node at address passes its health check.
+local function probe_status(address)
+    local socket = core.tcp()
+    socket:settimeout(PROBE_INTERVAL_SECONDS)
+    local host, port = address:match("^%[?(.-)%]?:(%d+)$")
+    local line = host and socket:connect_ssl(host, tonumber(port)) and socket:send("GET /healthz HTTP/1.0\r\n\r\n") and socket:receive("*l")
+    socket:close()
+    return line and line:find("^HTTP/%S+ 2") and "UP" or "DOWN"
+end
+
+core.register_task(function()
+    repeat core.sleep(PROBE_INTERVAL_SECONDS) until core.get_info().Stopping == 1
+    for name, server in pairs(core.backends.http.servers) do
+        core.register_task(function()
+            while true do
+                probed_statuses[name] = probe_status(server:get_addr())
+                core.sleep(PROBE_INTERVAL_SECONDS)
+            end
+        end)
+    end
+end)
+
 core.register_task(function()
     local failure_durations = {}
     while true do
@@ -48,7 +74,7 @@ core.register_task(function()
         for name, server in pairs(core.backends.http.servers) do
             -- The status is "DOWN 1/2" after one passed check, and "UP 1/2" after one failed check.
             local statistics = server:get_stats()
-            local status = statistics.status
+            local status = probed_statuses[name] or statistics.status
             all_statistics[name], busy_count = statistics, busy_count + (statistics.check_code == BUSY_STATUS and 1 or 0)
             if status:find("^DOWN") and statistics.check_code then
                 table.insert(names, name)

@@ -1,12 +1,7 @@
-"""After a reload of HAProxy, the connections from before it are never closed when their query node hangs, so their statements get no answer.
-
-docs/operations.md tells the operator to reload HAProxy after each change of the nodes. The former process keeps every pooled connection.
-When a query node then pauses, the statements on those connections get neither a result nor an error. The control omits the reload.
+"""After a reload of HAProxy, the connections from before it are closed when their query node hangs, and only those.
 
 Promise: docs/operations.md, Load balancer: after 12 s of failed checks, haproxy.lua closes the node's connections.
-
-Cause: a stopping HAProxy process runs no health checks, so the task in deploy/haproxy.lua sees each server as UP for ever.
-deploy/haproxy.cfg has no hard-stop-after, and its timeouts are 24 h.
+The former process must still exit with its last connection. The control omits the reload.
 """
 import concurrent.futures
 import pathlib
@@ -41,16 +36,20 @@ def check():
             node = cluster.get_nodes("query")[0]
             cluster.signal_node(node, signal.SIGSTOP)
             with concurrent.futures.ThreadPoolExecutor(CONNECTION_COUNT) as pool:
-                _, pending = concurrent.futures.wait([pool.submit(connection.execute, "SELECT 1") for connection in connections], TIMEOUT_SECONDS)
+                done, pending = concurrent.futures.wait([pool.submit(connection.execute, "SELECT 1") for connection in connections], TIMEOUT_SECONDS)
                 try:
                     psycopg.connect(balancer.get_url("shop"), connect_timeout=5).execute("SELECT 1")
                 finally:
                     cluster.kill_node(node)
-            if former:
-                former.kill()
-                former.wait()
             if pending:
                 return f"{len(pending)} of {CONNECTION_COUNT} statements got no answer in {TIMEOUT_SECONDS} s, while a new connection worked"
+            usable_count = sum(1 for connection in connections if not connection.broken and connection.execute("SELECT 1").fetchone())
+            for connection in connections:
+                connection.close()
+            if former:
+                former.wait(TIMEOUT_SECONDS)
+            if usable_count == 0 or usable_count != sum(1 for future in done if not future.exception()):
+                return f"only {usable_count} connections to the other nodes remain"
 
 
 run_case(check)
