@@ -1,5 +1,7 @@
 # Group commits and joins in a split database
 
+Group commits have since been [deleted](bugs/commit-group-spreads-outage.md), because they spread an outage.
+
 ## Problem
 
 An insert into a split database took 13 storage requests, none of them shared, and a join 7 (inherited). Its excess load was refused only after it had executed.

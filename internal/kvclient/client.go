@@ -117,9 +117,10 @@ const minTurnRequestSize = 8 << 20
 
 // send delivers request to the leader of clusterKey. It returns a status other than StatusOK as the error.
 //
-// A commit is resent under the same ID until it has a definite outcome, which cancellation does not interrupt.
+// A commit is resent under the same ID until it has a definite outcome. Cancellation interrupts that only while no leader can have
+// evaluated it.
 func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
-	cancelable := ctx
+	cancelable, waitContext := ctx, ctx
 	if request.GetType().IsCommit() {
 		ctx = context.WithoutCancel(ctx)
 		request.Flags &^= message.FlagResend
@@ -139,8 +140,11 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 		case err == nil:
 			err = response.Status
 		}
-		if request.GetType().IsCommit() && !errors.Is(err, kv.ErrNotDelivered) && !hasStatus(err, message.StatusBusy) {
-			request.Flags |= message.FlagResend
+		if !errors.Is(err, kv.ErrNotDelivered) && !hasStatus(err, message.StatusBusy) {
+			waitContext = ctx
+			if request.GetType().IsCommit() {
+				request.Flags |= message.FlagResend
+			}
 		}
 		if hasStatus(err, message.StatusBusy) && request.Flags&message.FlagResend == 0 {
 			delayedSize := encodedSize
@@ -152,7 +156,7 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 				return err
 			}
 		}
-		if err := retry.wait(ctx, c.runtime, err); err != nil {
+		if err := retry.wait(waitContext, c.runtime, err); err != nil {
 			if request.Flags&message.FlagResend != 0 {
 				return newUnknownOutcomeError(err)
 			}

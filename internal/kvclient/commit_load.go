@@ -21,7 +21,6 @@ const (
 
 // commitLoad limits the small two-phase commits of one database on this node. It is safe for concurrent use.
 type commitLoad struct {
-	queue    commitQueue
 	hasLimit atomic.Bool
 
 	mutex        sync.Mutex
@@ -58,13 +57,13 @@ func (t *txn) checkCommitLoad() error {
 }
 
 // startCommit reports whether a commit may start, in which case finishCommit must follow.
-func (l *commitLoad) startCommit(now time.Duration, isRefusable bool) (runningCount int, isStarted bool) {
+func (l *commitLoad) startCommit(now time.Duration, isRefusable bool) (isStarted bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if isStarted = l.admitLocked(now, isRefusable); isStarted {
 		l.runningCount++
 	}
-	return l.runningCount, isStarted
+	return isStarted
 }
 
 func (l *commitLoad) admitLocked(now time.Duration, isRefusable bool) bool {

@@ -19,7 +19,7 @@ func simulateCommits(offeredCount, servedCount int, baseDuration, stall time.Dur
 			load.finishCommit(duration, true)
 		}
 		for range min(offeredCount, 500-len(startTimes)) {
-			if _, isStarted := load.startCommit(now, true); isStarted {
+			if load.startCommit(now, true) {
 				startTimes = append(startTimes, now)
 			} else {
 				refusedCount++

@@ -44,7 +44,6 @@ func TestOverloadedSplitDatabaseRefusesOnlyAutocommitWrites(t *testing.T) {
 	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender, Runtime: runtime}).OpenDatabase(ctx, "test", 0)
 	require.NoError(t, err)
 	outcomes := make(chan error)
-	// A read keeps a transaction out of group commits.
 	addRead := func(txn kv.Txn) kv.Txn {
 		_, err := readNumber(txn, 0, kv.LockNone)
 		require.NoError(t, err)

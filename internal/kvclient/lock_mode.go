@@ -10,6 +10,8 @@ type lockPolicy uint8
 const (
 	// policyOptimistic locks only the rows of locking reads. Its caller executes it again after a conflict.
 	policyOptimistic lockPolicy = iota
+	// policyValidating locks only the reads, for a commit whose validation is long.
+	policyValidating
 	// policyPessimistic follows repeated conflicts, and locks reads, writes and conditions.
 	policyPessimistic
 	// policyStreaming and policyPessimisticStreaming follow LockReads, after which the caller cannot execute the transaction
@@ -35,6 +37,8 @@ const (
 	eventMakeInteractive
 	eventLoseReadLocks
 	eventRelockReads
+	eventStartValidation
+	eventAbandonValidation
 )
 
 // apply leaves m unchanged if event does not concern its policy.
@@ -42,9 +46,13 @@ func (m *lockMode) apply(event lockEvent) {
 	switch {
 	case event == eventMakeInteractive:
 		m.policy = policyInteractive
-	case event == eventRepeatConflict && m.policy == policyOptimistic:
+	case event == eventStartValidation && m.policy == policyOptimistic:
+		m.policy = policyValidating
+	case event == eventAbandonValidation && m.policy == policyValidating:
+		m.policy = policyOptimistic
+	case event == eventRepeatConflict && (m.policy == policyOptimistic || m.policy == policyValidating):
 		m.policy = policyPessimistic
-	case event == eventLockReads && m.policy == policyOptimistic:
+	case event == eventLockReads && (m.policy == policyOptimistic || m.policy == policyValidating):
 		m.policy = policyStreaming
 	case event == eventRepeatConflict && m.policy == policyStreaming, event == eventLockReads && m.policy == policyPessimistic:
 		m.policy = policyPessimisticStreaming
@@ -65,7 +73,9 @@ func (l *lockState) needsReadLocks() bool {
 }
 
 // needsWriteLocks reports whether the running statement locks its writes and conditions.
-func (l *lockState) needsWriteLocks() bool { return l.needsReadLocks() && l.policy != policyStreaming }
+func (l *lockState) needsWriteLocks() bool {
+	return l.needsReadLocks() && l.policy != policyStreaming && l.policy != policyValidating
+}
 
 // checkInvariants asserts, in test builds, what holds between two requests.
 func (l *lockState) checkInvariants(hasLease bool) {

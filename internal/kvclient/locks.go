@@ -108,7 +108,7 @@ func (l *lockState) holdAll(granted *lockList) {
 func (t *txn) DescribeStatement(statement kv.Statement) {
 	t.locks.statement, t.locks.hasQueryLock, t.sequences.targetCount = statement, false, 0
 	t.unlocked.hasStatementSnapshot = false
-	t.lease.setIdle(false, nil, nil)
+	t.lease.setIdle(false, nil, usedKeys{})
 }
 
 // DescribeQuery implements kv.Txn.

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -95,5 +96,43 @@ func TestScansReturnTheirSnapshotsFromTheHistoryOfSeveralEpochs(t *testing.T) {
 			}
 			require.Empty(t, pairs)
 		}
+	}
+}
+
+func TestScanOfDeletedRowsCostsInProportionToThem(t *testing.T) {
+	const batchSize, rowCount = 1000, 60_000
+	cluster := storagetest.NewClusterWithClock(t, storagetest.SlowClock)
+	database := cluster.AddDatabase("test")
+	writeAllRows := func(value []byte) {
+		for first := 0; first < rowCount; first += batchSize {
+			require.NoError(t, runImplicit(database, func(txn kv.Txn) (err error) {
+				for key := first; key < first+batchSize && err == nil; key++ {
+					if value == nil {
+						err = txn.Delete(makeKey(key))
+					} else {
+						err = txn.Put(makeKey(key), value)
+					}
+				}
+				return err
+			}))
+		}
+	}
+	writeAllRows([]byte{1})
+	reader := beginSnapshot(t, database)
+	writeAllRows(nil)
+	cluster.Server.ObserveVersionClock(cluster.Server.GetVersionClock() + kv.Version(time.Minute.Microseconds()))
+	for _, isReverse := range []bool{true, false} {
+		startCost, scannedCount := reader.GetStorageCost(), 0
+		read := kv.Read{Start: makeKey(0), End: makeKey(rowCount + 1), Reverse: isReverse}
+		for hasMore := true; hasMore; {
+			// The write invalidates a cached page that spans the tombstones.
+			putKey(t, database, 0, []byte{2})
+			results, err := reader.Read(ctx, []kv.Read{read}, kv.ReadOptions{})
+			require.NoError(t, err)
+			scannedCount += len(results[0].Pairs)
+			hasMore = read.Advance(results[0])
+		}
+		require.Equal(t, rowCount, scannedCount)
+		require.Less(t, (reader.GetStorageCost()-startCost)/rowCount, 30*admission.ScannedRowCost, "reverse=%t", isReverse)
 	}
 }

@@ -114,7 +114,7 @@ func (r *rowLocks) recordFoundRows(results []kv.Result) {
 func (r *rowLocks) markKeyUsed(key []byte) {
 	r.usedIndexes |= message.MakeIndexSet(keys.Span{Start: key})
 	if r.txn.locks.isInteractive() {
-		r.usedKeys.add(key)
+		r.usedKeys.add(key, r.txn.database.client.config.SpillDirectory)
 	}
 }
 

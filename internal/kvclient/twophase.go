@@ -7,10 +7,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
-	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -23,8 +21,6 @@ const (
 	maxListedKeyCount = 256
 	// maxTwoPhaseAttemptCount bounds the attempts that leader changes and other commits abort.
 	maxTwoPhaseAttemptCount = 50
-	// minLongValidationCost is the storage work from which a validation may delay the backup beyond its promised lag.
-	minLongValidationCost = admission.Cost(time.Second)
 )
 
 // twoPhaseCommit is one attempt to commit across ranges, or in several log entries: register, write the intents, take a
@@ -55,16 +51,10 @@ func (t *txn) commitTwoPhase(ctx context.Context, decision message.Decision) (ve
 	}
 	load, runtime := &t.database.commitLoad, t.database.client.runtime
 	startTime := runtime.Now()
-	runningCount, isStarted := load.startCommit(startTime, t.isRefusable())
-	if !isStarted {
+	if !load.startCommit(startTime, t.isRefusable()) {
 		return 0, newCommitOverloadError()
 	}
 	defer func() { load.finishCommit(runtime.Now()-startTime, version != 0) }()
-	if runningCount > invariants.VaryValue("minGroupedCommitCount", minGroupedCommitCount, 0) {
-		if version, err = t.tryCommitInGroup(ctx, &decision); version != 0 || err != nil {
-			return version, err
-		}
-	}
 	return t.runTwoPhaseCommit(ctx, decision)
 }
 
@@ -78,9 +68,12 @@ func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) 
 			return 0, err
 		}
 	}
-	commit := &twoPhaseCommit{txn: t, decision: message.Decide{Decision: decision}}
-	// A validation repeats at most the reads of the transaction.
-	commit.hasLongValidation = !t.isProtected() && len(t.reads.checks) > 0 && t.costs.storageCost > minLongValidationCost
+	if t.needsLongValidation() {
+		if err := t.validateUnderLocks(ctx); err != nil {
+			return 0, err
+		}
+	}
+	commit := &twoPhaseCommit{txn: t, decision: message.Decide{Decision: decision}, hasLongValidation: t.needsLongValidation()}
 	if err := commit.listWrittenSpans(); err != nil {
 		return 0, err
 	}
@@ -236,17 +229,33 @@ func (c *twoPhaseCommit) attempt(ctx context.Context) error {
 		c.task.Version = response.Version
 		return err
 	}
-	takeVersion := &message.TakeVersion{IsSchemaChange: c.decision.IsSchemaChange, HasLongValidation: c.hasLongValidation}
-	response, err = c.send(ctx, &message.Request{Body: takeVersion, Locker: locker})
-	if err != nil {
+	if c.task.Version, err = c.takeVersion(ctx, locker); err != nil {
 		return err
 	}
-	c.task.Version = response.Version
 	if err := c.join(requests, c.startValidation(ctx, requests)); err != nil {
 		return err
 	}
 	_, err = c.send(ctx, &message.Request{Body: &c.decision, Snapshot: c.registeredAt})
 	return err
+}
+
+// takeVersion keeps the intents through a schema change that the statement can adopt, because DDL may be more frequent than they
+// can be written again. The snapshot need not advance: locks or the validation cover the reads up to the version.
+func (c *twoPhaseCommit) takeVersion(ctx context.Context, locker *message.Locker) (kv.Version, error) {
+	body := &message.TakeVersion{IsSchemaChange: c.decision.IsSchemaChange, HasLongValidation: c.hasLongValidation}
+	for {
+		response, err := c.send(ctx, &message.Request{Body: body, Locker: locker})
+		if err == nil {
+			return response.Version, nil
+		} else if !hasStatus(err, message.StatusSchemaChanged) || c.locks.statement.AdoptSchema == nil || c.decision.IsSchemaChange {
+			return 0, err
+		}
+		schemaVersion, err := c.locks.statement.AdoptSchema()
+		if err != nil {
+			return 0, err
+		}
+		c.schemaVersion = schemaVersion
+	}
 }
 
 // needsValidation reports whether the commit has a read or a required key that no lock has protected since it was verified.
@@ -369,20 +378,11 @@ func (c *twoPhaseCommit) finish(ctx context.Context, isCommitted bool) {
 	}
 	c.meter.Pause()
 	defer c.meter.Resume()
-	ctx = context.WithoutCancel(ctx)
-	owner := c.database
-	if !isCommitted && owner.send(ctx, owner.prefix, &message.Request{Body: &message.Abort{}, CommitID: c.task.CommitID}, new(message.Response)) != nil {
-		return
-	}
-	groups, err := c.database.groupSpans(ctx, c.task.Spans)
-	if err != nil {
-		return
-	}
-	pending := resolution{database: owner, task: c.task, groups: groups, isStaged: c.isStaged}
+	pending := resolution{database: c.database, task: c.task, isStaged: c.isStaged}
 	if !isCommitted {
 		pending.task.Version = 0
-	} else if pending.startInBackground(ctx) {
+	} else if pending.startInBackground(context.WithoutCancel(ctx)) {
 		return
 	}
-	pending.run(ctx)
+	pending.runUntilCanceled(ctx)
 }

@@ -359,6 +359,7 @@ func (t *txn) Rollback() {
 	t.locks = lockState{options: t.locks.options}
 	t.meter.Shrink(t.readSetSize)
 	t.writes.close()
+	t.rows.usedKeys.close()
 	t.growth.releaseBufferedSize()
 	t.reads, t.readSetSize, t.drops, t.schemaChangedAt = t.reads.recycle(), 0, nil, 0
 	t.rows, t.conditions, t.patches = rowLocks{txn: t}, conditionSet{txn: t}, patchSet{txn: t}

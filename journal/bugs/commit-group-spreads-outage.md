@@ -4,9 +4,11 @@
 
 **How it shows.** One unavailable range of a split database makes inserts into its healthy ranges stall for 10 s and fail with `57P03`.
 
-**Cause,** as read in the code. In `internal/kvclient/group_commit.go`, the stalled commits raise the count of running ones above 8, so later inserts form groups, whatever ranges they write.
-`attemptGroupCommit` gives a group's `57P03` to every member, and `startGroupsLocked` queues new members behind the stalled group.
+**Cause.** From eight running two-phase commits on, plain inserts [shared one](../split-group-commit.md), whatever ranges they wrote. Stalled commits raised that count. A group gave its `57P03` to
+every member, and new members queued behind it.
 
-**Open.** No fix has been tried.
+**Fix.** Commit groups are deleted. Groups by range would still have shared their lock waits and cancellations, and their ranges change with every split.
 
-**Test.** The expected failure test/bugs/history/commit_group_spreads_outage.
+**Cost.** When groups were added, they lowered the CPU time of a concurrent insert into a split database from about 850 to 450 µs. That gain is lost, and was not measured again. A database in one range is not affected.
+
+**Tests.** `TestStalledCommitsDelayNoOtherCommit`, and test/bugs/history/commit_group_spreads_outage.

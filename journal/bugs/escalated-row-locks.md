@@ -22,6 +22,7 @@ Home names up to 16 KiB of contested keys in its reply to a heartbeat, and the n
 The answer decides only how a wait ends, and never whether a lock is granted, so a hash collision or an outdated answer cannot change a result.
 At first home named the same 64 keys in every reply, so an update of 100 other rows still waited without a bound. Each requested lock now keeps its answer, and the next reply names the remaining keys.
 
-**Limit.** The hashes take at most 1 MiB. Beyond those 262,144 keys, a span counts as before for every key that is not among them (expected failure: transactions/huge_block_blocks_unrelated_row).
+**Third fix.** The hashes ended at 1 MiB, or 262,144 keys. Each full MiB now moves to a temporary file as a sorted run, which costs 4 bytes of disk per key. If that write fails, or beyond 134 million keys, a span counts
+as before for every key that is not among them. A collision, which has a chance of 1 in 4,000 at a million keys, makes its writer wait until the block ends.
 
-**Tests.** `TestWaitBehindASpanEndsOnlyForAnUnusedKey`, `TestWaitBehindASpanEndsForManyUnusedKeys`, and in test/bugs/transactions: escalated_lock_blocks_unrelated_row, neighbor_locks_hide_free_rows, wait_for_bulk_update_ends_with_55P03, disjoint_absent_keys_wait and used_escalated_lock_keeps_waiters.
+**Tests.** `TestWaitBehindASpanEndsOnlyForAnUnusedKey`, `TestWaitBehindASpanEndsForManyUnusedKeys`, `TestUsedKeysBeyondTheirMemoryAreKnown`, and in test/bugs/transactions: huge_block_blocks_unrelated_row, escalated_lock_blocks_unrelated_row, neighbor_locks_hide_free_rows, wait_for_bulk_update_ends_with_55P03, disjoint_absent_keys_wait and used_escalated_lock_keeps_waiters.

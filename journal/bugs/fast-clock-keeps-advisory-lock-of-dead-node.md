@@ -4,9 +4,11 @@
 
 **How it shows.** The advisory lock of a killed query node stays granted for as long as that node's clock was ahead, here an hour. No session owns it.
 
-**Cause,** as read in the code. `store.createRecord` in `internal/sql/advisory/store.go` stores the expiry by the holder's wall clock, and a waiter compares it with its own. It does not
-bound the remaining lease by `leaseDuration`, or notice that the record is no longer renewed.
+**Cause.** A record holds its expiry by the holder's wall clock, and a waiter compared that only with its own.
 
-**Open.** No fix has been tried.
+**Fix.** A query node that reads an expiry more than a lease ahead remembers when it first saw that value, by its monotonic clock. Every renewal changes the value, so one that stays for a whole lease has expired.
+Revoking such a record at once was rejected, because it takes the locks of a live node. The record's format is unchanged.
 
-**Test.** The expected failure test/bugs/transactions/fast_clock_keeps_advisory_lock_of_dead_node.
+**Cost.** The 15 s count from a query node's first request for the lock, so a single `pg_try_advisory_lock` still fails. A node remembers up to 10,000 values.
+
+**Tests.** `TestLeaseOfAFastClockEndsWithoutRenewals`, and test/bugs/transactions/fast_clock_keeps_advisory_lock_of_dead_node.

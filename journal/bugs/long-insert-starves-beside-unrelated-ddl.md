@@ -4,8 +4,10 @@
 
 **How it shows.** An autocommit `INSERT ... SELECT` of 1 s into a table with a `serial` column does not finish within 20 s, while another session drops and creates an unrelated table about 30 times a second.
 
-**Cause.** Unknown. A statement should restart once, and then continue under each catalog in which what it uses is unchanged.
+**Cause.** A two-phase commit learns of a schema change when it asks for its version, after it has written all intents. The statement adopted the new catalog, but repeated the whole commit, which met the next change.
 
-**Open.** No fix has been tried.
+**Fix.** The commit adopts the catalog, keeps its intents, and asks for its version again. It is still aborted if the change concerns anything that the statement uses.
 
-**Test.** The expected failure test/bugs/transactions/long_insert_starves_beside_unrelated_ddl.
+**Cost.** None.
+
+**Tests.** `TestCommitKeepsItsIntentsThroughAnAdoptedSchemaChange`, and test/bugs/transactions/long_insert_starves_beside_unrelated_ddl.

@@ -40,7 +40,7 @@ At `1ecae8b`, a run of the checker without faults (seed 302, ranges of 256 KiB) 
 printed ones were 10 to 11 s. `bank` had 16 stalls of 3 to 23 s, and `append` one of 18 s. No commit was lost. [Each upload flushed the engine](uploads-flush-the-engine.md).
 
 The reverse scan was no cause: it was the fastest of the nine reads, with at most 2.5 s. Forward scans of the index on `balance` reached the client's timeout of 45 s. Each bulk update moves half of that index's entries ahead of such a scan.
-With the fix they take up to 9 s, and beside 32 busy loops up to 42 s, at a median of 0.4 s. The tombstones under "What remains" are the presumed cause, and no fix was tried.
+With the fix they take up to 9 s, and beside 32 busy loops up to 42 s, at a median of 0.4 s. The tombstones under "What remains" are the presumed cause, and [a reply now bounds them](reverse-scan-starves-beside-updates.md).
 
 Earlier runs of 4 minutes, none of which lost a commit or gave a wrong answer:
 

@@ -4,9 +4,16 @@
 
 **How it shows.** One report statement stops every write of its database, also to unrelated tables, for as long as its commit validates its reads.
 
-**Cause,** as read in the code. A two-phase commit takes its version before it validates, which holds back the resolved version of the change log. The backup's rule then counts the backlog
+**Cause.** A two-phase commit took its version before it validated, which holds back the resolved version of the change log. The backup's rule then counts the backlog
 as unlimited ([cost](../backup-lag.md#cost)), and no commit of the database is exempt.
 
-**Open.** No fix has been tried.
+**Fix.** A commit whose reads took over 1 s first locks and validates them (`internal/kvclient/long_validation.go`). It then has nothing to validate at its version.
 
-**Test.** The expected failure test/bugs/backup/two_phase_validation_blocks_writers.
+**Cost.** Two more round trips. A write that would have made such a commit fail now waits for it.
+
+**Tests.** `TestLongValidationOfTwoPhaseCommitPrecedesItsVersion`, and test/bugs/backup/two_phase_validation_blocks_writers. The cluster simulation takes this path for every validation in a third of its seeds.
+
+## Open
+
+If the read locks are not granted within 1 s, the commit validates at its version as before. That takes a block with an uncommitted write of a row that the statement has read. Waiting longer would fail the statement
+with `55P03` behind an idle block, where it can commit first. The Go test checks that it commits.

@@ -50,6 +50,25 @@ func TestHolderOfRevokedLockCannotCommit(t *testing.T) {
 	require.True(t, sqlstate.HasCode(commitWrite(), sqlstate.AdminShutdown))
 }
 
+func TestLeaseOfAFastClockEndsWithoutRenewals(t *testing.T) {
+	const leaseDuration = 10 * time.Millisecond
+	holder := acquireTestLock(t, storagetest.NewDatabase(t))
+	tryAcquireLater := func() bool {
+		time.Sleep(2 * leaseDuration)
+		waiter := NewHolder(holder.store.database, admission.NewUnlimitedMeter(), leaseDuration)
+		defer waiter.Close()
+		isGranted, err := waiter.TryAcquire(t.Context(), testLock)
+		require.NoError(t, err)
+		return isGranted
+	}
+	for range 3 {
+		require.False(t, tryAcquireLater())
+		holder.renewLeases()
+	}
+	require.False(t, tryAcquireLater())
+	require.True(t, tryAcquireLater())
+}
+
 func TestRenewalExtendsLease(t *testing.T) {
 	holder := acquireTestLock(t, storagetest.NewDatabase(t))
 	holder.leaseDuration = 3 * time.Hour

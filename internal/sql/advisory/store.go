@@ -139,7 +139,7 @@ func (s *store) createRecord(ctx context.Context, id lockID, holder holderID, no
 				case err != nil:
 					return err
 				case bytes.HasSuffix(pair.Key, holder[:]):
-				case !expiry.Before(now):
+				case !expiry.Before(now) && !isUnrenewed(pair.Key, pair.Value, expiry.Sub(now) > leaseDuration, startTime, leaseDuration):
 					return nil
 				default:
 					if err := txn.Delete(pair.Key); err != nil {

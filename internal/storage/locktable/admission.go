@@ -120,6 +120,23 @@ func (t *Table) reclaimSlots(now time.Duration) {
 	}
 }
 
+// releaseSlotOfStalledWaiter takes the slot of a block whose wait ends at a transaction that idles or runs for long. Otherwise each
+// block of that queue would hold up the database for admissionTimeout.
+func (t *Table) releaseSlotOfStalledWaiter(waiter *Owner, now time.Duration) {
+	if !waiter.holdsSlot && waiter != t.limiter.serialHolder {
+		return
+	}
+	root := waiter
+	// The blockers of an unresolved deadlock form a cycle.
+	for remainingCount := len(t.waiters); remainingCount > 0 && root.request != nil && root.request.blocker != nil; remainingCount-- {
+		root = root.request.blocker
+	}
+	if root.request == nil && (now-root.activeAt >= admissionTimeout || now-root.runningSince >= maxAdmissionDuration) {
+		t.releaseSlot(waiter)
+		t.settle(now)
+	}
+}
+
 // releaseSlot does nothing if owner has none.
 func (t *Table) releaseSlot(owner *Owner) {
 	l := &t.limiter

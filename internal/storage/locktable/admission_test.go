@@ -3,6 +3,7 @@ package locktable
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -145,6 +146,32 @@ func TestIdleOrLongBlockLosesItsSlot(t *testing.T) {
 			require.Equal(t, map[bool]any{false: admissionTimeout, true: maxAdmissionDuration}[isActive], f.now)
 		}
 	}
+}
+
+func TestWaitersOfAnIdleOrLongBlockKeepNoSlot(t *testing.T) {
+	for _, isActive := range []bool{false, true} {
+		for _, f := range []*fixture{newFixture(t), newLimiterFixture(t)} {
+			holder := startBlocks(f, 1)[0]
+			f.advance(map[bool]time.Duration{false: admissionTimeout, true: maxAdmissionDuration}[isActive])
+			if isActive {
+				require.Equal(t, Granted, holder.poll())
+			}
+			for range 100 {
+				waiter := f.beginBlock(7)
+				require.Equal(t, Waiting, waiter.acquire(makeLock(message.ModeRow, int(holder.id))))
+				require.False(t, f.Find(waiter.id).IsAwaitingAdmission())
+			}
+			require.Equal(t, Granted, f.beginBlock(8).lockOwnRow())
+		}
+	}
+}
+
+func TestWaiterOfARunningBlockKeepsItsSlot(t *testing.T) {
+	f := newLimiterFixture(t)
+	f.limiter.Credit = steadyBlockCount
+	holder := startBlocks(f, 1)[0]
+	require.Equal(t, Waiting, f.beginBlock(7).acquire(makeLock(message.ModeRow, int(holder.id))))
+	require.Empty(t, startBlocks(f, 1))
 }
 
 func TestUpdateLocksFollowTheShareOfWrites(t *testing.T) {

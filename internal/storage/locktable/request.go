@@ -59,6 +59,9 @@ func (t *Table) Acquire(owner *Owner, locks []message.Lock, now time.Duration) O
 		t.releaseRevisitedPatches(owner, locks, now)
 		outcome = t.submitRestartLockFirst(owner, t.prepare(owner, locks), now)
 	}
+	if outcome == Waiting {
+		t.releaseSlotOfStalledWaiter(owner, now)
+	}
 	return outcome
 }
 
@@ -273,6 +276,9 @@ func addHolder(holders []holderConflict, added holderConflict) []holderConflict 
 
 func (t *Table) grant(owner *Owner, now time.Duration) {
 	granted := owner.request.locks
+	if owner.request.since < now {
+		owner.runningSince = now
+	}
 	owner.request.locks = nil
 	t.finishRequest(owner, Granted)
 	for _, added := range granted {

@@ -87,6 +87,8 @@ type Owner struct {
 
 	// activeAt is the time of the last request or grant. busyAt also counts the heartbeats of a running statement.
 	expiresAt, activeAt, busyAt time.Duration
+	// runningSince is the time of the first request, or of the last grant that has ended a wait.
+	runningSince time.Duration
 
 	request *request
 	// outcome is that of a request that has ended without a grant, until Acquire returns it.
@@ -116,7 +118,7 @@ func (t *Table) ListWaiters() []*Owner { return t.waiters }
 func (t *Table) Enter(txnID uint64, locker *message.Locker, now time.Duration) *Owner {
 	owner := t.owners[txnID]
 	if owner == nil {
-		owner = &Owner{txnID: txnID, arrival: t.IssueSerial()}
+		owner = &Owner{txnID: txnID, arrival: t.IssueSerial(), runningSince: now}
 		owner.token, t.owners[txnID] = t.tokenBase+owner.arrival<<1|1, owner
 	}
 	owner.locker = *locker

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -41,6 +42,35 @@ type ReadOptions struct {
 
 // Read executes a point read or a scan.
 func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
+	startCost := r.Cost
+	resume, err := r.findDeletionLimit(read, options.Snapshot)
+	if err != nil {
+		return kv.Result{}, err
+	}
+	options.MaxCost = max(options.MaxCost, options.MaxCost+r.Cost-startCost)
+	if resume == nil {
+		return r.readSpan(read, options)
+	}
+	if !read.IndexJoin {
+		// The fill of a page would step over the remaining tombstones too. The page may retain its bounds.
+		bounds := options.Pages.Bounds.Intersect(read.GetCoveredSpan(resume))
+		options.Pages.Bounds = keys.Span{Start: bytes.Clone(bounds.Start), End: bytes.Clone(bounds.End)}
+	}
+	return r.readUntil(read, options, resume)
+}
+
+// readUntil scans the part of read that precedes resume.
+func (r *Reader) readUntil(read kv.Read, options ReadOptions, resume []byte) (kv.Result, error) {
+	part := read.GetCoveredSpan(resume)
+	read.Start, read.End = part.Start, part.End
+	result, err := r.readSpan(read, options)
+	if result.Resume == nil {
+		result.Resume = resume
+	}
+	return result, err
+}
+
+func (r *Reader) readSpan(read kv.Read, options ReadOptions) (kv.Result, error) {
 	s := scanner{Reader: r, read: read, options: options, pairStart: len(r.pairs), packedStart: len(r.packed), followedStart: len(r.joinedKeys)}
 	if read.End == nil {
 		return s.readPoint()
@@ -61,7 +91,7 @@ func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 	}
 	// Deleted rows are merged by key, so the scan is repeated for whole pairs.
 	options.MaxCost, options.Selector, options.IsPacked = options.MaxCost+r.Cost-startCost, nil, false
-	return r.Read(read, options)
+	return r.readSpan(read, options)
 }
 
 // maxAwaitedChunkCount is the number of chunks that a scan without a limit has resolved at a time.
@@ -90,16 +120,10 @@ func (r *Reader) readBeforeIntents(read kv.Read, options ReadOptions, failure er
 	if read.Reverse {
 		resume = blocker.Span.End
 	}
-	unblocked := read.GetCoveredSpan(resume)
-	if unblocked.IsEmpty() {
+	if read.GetCoveredSpan(resume).IsEmpty() {
 		return kv.Result{}, blocker
 	}
-	read.Start, read.End = unblocked.Start, unblocked.End
-	result, err := r.Read(read, options)
-	if result.Resume == nil {
-		result.Resume = resume
-	}
-	return result, err
+	return r.readUntil(read, options, resume)
 }
 
 // scanner is the state of one Read.

@@ -6,12 +6,44 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
 // maxRestoredKeyCount bounds the deleted rows per epoch that one scan restores from history.
 const maxRestoredKeyCount = 256
+
+const (
+	// A scan is long if its snapshot is minLongScanAge microseconds old, and it has no limit below minLongScanLimit.
+	minLongScanAge, minLongScanLimit = 1_000_000, 64
+)
+
+// findDeletionLimit returns where a long scan must resume because of the deletions ahead of it, or nil. An iterator steps over any
+// number of tombstones at once, and would do so again for each reply that restores a few of those rows.
+func (r *Reader) findDeletionLimit(read kv.Read, snapshot kv.Version) (resume []byte, err error) {
+	span := keys.Span{Start: read.Start, End: read.End}
+	if read.End == nil || r.snapshotCopy != nil || read.AwaitsAllIntents || read.Limit > 0 && read.Limit < minLongScanLimit || span.IsEmpty() ||
+		!r.changes.MayHaveDeletions(span, snapshot) || r.history.Now() < snapshot+invariants.VaryValue[kv.Version]("minLongScanAge", minLongScanAge, 0) {
+		return nil, nil
+	}
+	epochs, err := r.listEpochs(snapshot)
+	maxCount := invariants.VaryValue("maxPassedDeletionCount", maxRestoredKeyCount, 16)
+	for index := 0; index < len(epochs) && err == nil; index++ {
+		count, space := 0, keys.MakeHistorySpace(keys.DeleteHistory, epochs[index])
+		err = r.iterateSpace(space, makeHistorySpan(span), read.Reverse, func(historyKey, _ []byte) (bool, error) {
+			count++
+			key, _ := splitHistoryKey(historyKey)
+			if count < maxCount || !span.Contains(key) {
+				return true, nil
+			}
+			resume = read.MakeResumeAfter(r.retain(key))
+			span = read.GetCoveredSpan(resume)
+			return false, nil
+		})
+	}
+	return resume, err
+}
 
 // restoreDeletedPairs completes the result with the keys that were deleted above the snapshot.
 func (s *scanner) restoreDeletedPairs() (kv.Result, error) {

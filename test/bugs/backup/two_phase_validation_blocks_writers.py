@@ -1,10 +1,8 @@
-"""One report statement stops every write of its database, also to unrelated tables, for as long as its commit validates its reads. No fault is involved.
+"""Writes to unrelated tables continue while the commit of a report statement validates its reads.
 
 The statement scans a table of 1.5 million rows 150 times and inserts one row, while an app keeps inserting unrelated rows into that table.
 
-Promise: docs/guarantees.md: 4, which excepts only failovers, slow disks and the database's own locks; docs/transactions.md, Locks: a wait where PostgreSQL has none ends.
-Cause: a two-phase commit takes its version before it validates, which holds back the resolved version of the change log. The backup's rule then counts
-the backlog as unlimited (journal/backup-lag.md#cost), and no commit of the database is exempt. CONTROL=1 inserts no row in the report.
+Promise: docs/guarantees.md: 4, which excepts only failovers, slow disks and the database's own locks. CONTROL=1 inserts no row in the report.
 """
 import concurrent.futures
 import time

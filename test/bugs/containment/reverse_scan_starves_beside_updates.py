@@ -1,7 +1,6 @@
-"""A reverse index scan of 160,000 rows does not end within 40 s beside two clients that update the indexed column. A forward one takes about 5 s. No fault is involved.
+"""A reverse index scan of 160,000 rows ends within 40 s beside two clients that update the indexed column.
 
 Promise: docs/guarantees.md: 4; a database under its budget has a bounded latency, except behind its own locks.
-Cause, as journal/bugs/slow-export-beside-bulk-writes.md presumes: a reply restores at most 256 deleted rows, after its scan has stepped over all tombstones ahead of it.
 With CONTROL=1, the scan runs forward.
 """
 import concurrent.futures

@@ -1,13 +1,10 @@
-"""One unavailable range of a split database makes inserts into its healthy ranges stall for 10 s and fail with 57P03.
+"""One unavailable range of a split database neither delays nor fails inserts into its healthy ranges.
 
 A database spans several ranges on five storage nodes. Two nodes are killed, so that the range of one table has no majority, while home and
-the range of another table keep theirs. Some clients keep inserting into the unavailable table. Inserts into the healthy table through the
-same query node then wait, and get 57P03 "no majority of the database's replicas is reachable". Without those other clients they succeed.
+the range of another table keep theirs. Some clients keep inserting into the unavailable table, and one inserts into the healthy table
+through the same query node.
 
 Promise: "A side without a majority refuses reads and writes with 57P03 after 10 s; other ranges keep serving" (docs/guarantees.md: 1).
-docs/transactions.md: Commit also says of a shared commit: "If that fails or meets a lock, it has no effect, and each statement commits by itself."
-Cause: internal/kvclient/group_commit.go. The stalled commits raise the count of running ones above 8, so later inserts form groups, whatever
-ranges they write. attemptGroupCommit gives a group's 57P03 to every member, and startGroupsLocked queues new members behind the stalled group.
 CONTROL=1 sends no inserts to the unavailable table.
 """
 import concurrent.futures

@@ -1,14 +1,10 @@
-"""statement_timeout and cancel requests take over 10 s to end a write to a split database whose range has no majority.
+"""statement_timeout ends a write to a split database whose range has no majority.
 
 A database spans several ranges on five storage nodes. Two nodes are killed, so that the range of one table has no majority, while home keeps
-its own. An autocommit INSERT into that table, with statement_timeout = 500 ms, gets its 57014 only after about 10 s, although its commit was
-never sent. A SELECT of the same key ends on time. A shorter outage, such as an election after a paused leader, delays the error until it ends.
+its own. An autocommit INSERT into that table has a statement_timeout of 500 ms, and must not wait for the removal of its intents.
 
-Promise: statement timeouts take effect, and any statement ends on a timeout or a cancel (docs/sql.md: Observing and ending
-sessions; docs/architecture.md: Admission). Only a commit that has been sent is exempt (docs/sql.md: Transactions).
-Cause: internal/kvclient/twophase.go, twoPhaseCommit.finish. After the canceled Prepare, it removes the intents in the foreground under
-context.WithoutCancel, and retries the unavailable range for unavailableTimeout. Only a committed transaction is resolved in the background.
-CONTROL=1 sends the SELECT instead of the INSERT.
+Promise: any statement ends on a timeout or a cancel, unless its commit has been sent (docs/sql.md: Transactions).
+CONTROL=1 sends a SELECT instead of the INSERT.
 """
 import concurrent.futures
 import time

@@ -1,6 +1,6 @@
 """Promise: a statement waits at most 5 s for an idle block where PostgreSQL would not wait.
 
-An idle block has locked 270,000 rows, which is more than the 262,144 keys that its heartbeats know.
+An idle block has locked 270,000 rows, which is more than the 262,144 keys that it keeps in memory.
 An autocommit statement updates another row. CONTROL=1 locks 20,000 rows.
 """
 from background_statement import execute_statement

@@ -1,4 +1,4 @@
-"""An autocommit INSERT ... SELECT does not finish while another session creates and drops an unrelated table about 30 times in the time that it takes to run.
+"""An autocommit INSERT ... SELECT finishes while another session creates and drops an unrelated table about 30 times in the time that it takes to run.
 
 docs/transactions.md (the catalog) promises that a statement "restarts once, and then continues under each catalog in which what it uses
 is unchanged". The control's other session writes rows in place of DDL.
