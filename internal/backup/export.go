@@ -203,7 +203,8 @@ func (e *export) continueChain(ctx context.Context) error {
 		}
 		cursor = version
 	}
-	if len(changes) == 0 {
+	// The second extent of a long image already has the changes.
+	if len(changes) == 0 || len(e.extents) > 1 {
 		return nil
 	}
 	if err := e.writeChanges(ctx, cursor, changes); err != nil || e.advance.ReplayCost <= minReplayCost+e.page.Usage.StorageBytes/2 {
@@ -342,7 +343,7 @@ func (e *export) writeImage(ctx context.Context, extent message.Extent, incarnat
 	case e.isPaced:
 		err = writer.addState(ctx, paceState(ctx, state))
 	case e.page.Usage.StorageBytes > maxSmallDatabaseSize && incarnation == e.page.Header.Incarnation:
-		err = e.writeIdleSegments(ctx, writer, version)
+		return e.writeExactImage(ctx, writer, version)
 	default:
 		err = writer.addState(ctx, state)
 	}

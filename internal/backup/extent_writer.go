@@ -30,6 +30,8 @@ type extentWriter struct {
 	base *extentWriter
 	// spool, if set, gets the blocks in place of an object.
 	spool io.Writer
+	// observeChange, if set, gets each added change, or part of one.
+	observeChange func(*message.Change) error
 	// isSmall limits the extent to maxSmallExportSize.
 	isSmall bool
 	// databaseSize is the expected size of an archive.
@@ -37,6 +39,11 @@ type extentWriter struct {
 }
 
 func (w *extentWriter) addChange(ctx context.Context, change *message.Change) error {
+	if w.observeChange != nil {
+		if err := w.observeChange(change); err != nil {
+			return err
+		}
+	}
 	w.encoded = change.Append(w.encoded[:0])
 	w.block = codec.AppendBytes(w.block, w.encoded)
 	if len(w.block) < targetBlockSize {

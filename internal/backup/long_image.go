@@ -32,7 +32,7 @@ func (e *export) writeGapImage(ctx context.Context, extent message.Extent) error
 	}
 	image, version := e.startImage(extent), extent.To
 	defer image.abort()
-	resumeKey, err := e.writeSegment(ctx, image, nil, version)
+	resumeKey, err := e.writeSegment(ctx, image, nil, version, nil)
 	if err == nil && resumeKey != nil {
 		return e.continueLongImage(ctx, image, resumeKey, version)
 	} else if err == nil {
@@ -44,51 +44,83 @@ func (e *export) writeGapImage(ctx context.Context, extent message.Extent) error
 	return image.finish(ctx)
 }
 
-// writeIdleSegments adds the state at version. While the database has no change, it moves to newer versions with the same state,
-// because the writes of its neighbors make version expire too.
-func (e *export) writeIdleSegments(ctx context.Context, image *extentWriter, version kv.Version) error {
-	resumeKey, err := e.writeSegment(ctx, image, nil, version)
-	for isIdle := true; err == nil && resumeKey != nil; {
-		if isIdle {
-			if version, isIdle = e.renewIdleVersion(ctx, version); isIdle {
-				// The chain omits those empty changes, which may have expired by the next export.
-				e.advance.ResolvedVersion = max(e.advance.ResolvedVersion, version)
-			}
-		}
-		resumeKey, err = e.writeSegment(ctx, image, resumeKey, version)
+// writeExactImage finishes image with the state at version, however long that takes.
+//
+// Once its first segment has ended, it reads newer versions with preservedRows, and adds an extent with all changes since version.
+// Even the version of an idle database expires, with the writes of its neighbors.
+func (e *export) writeExactImage(ctx context.Context, image *extentWriter, version kv.Version) error {
+	preserved := newPreservedRows(e.log, e.page.Header.Incarnation)
+	defer preserved.values.Clear()
+	resumeKey, err := e.writeSegment(ctx, image, nil, version, nil)
+	if err != nil {
+		return err
+	} else if resumeKey == nil {
+		return image.finish(ctx)
 	}
-	return err
+	changes, spool, err := e.startSpool(image)
+	if err != nil {
+		return err
+	}
+	defer spool.Close()
+	extent := &changes.entry
+	changes.observeChange = func(change *message.Change) error {
+		if extent.To == 0 {
+			extent.From, extent.FirstVersion, extent.FirstTime = image.entry.To, change.Version, change.Time
+		}
+		extent.To, extent.LastTime = change.Version, change.Time
+		return preserved.addChange(ctx, change)
+	}
+	after, err := e.skipUnchangedVersions(ctx, version)
+	for isRead := false; err == nil && !isRead; {
+		isRead, preserved.version, preserved.remaining.Start = resumeKey == nil, version, resumeKey
+		if isRead {
+			preserved.remaining.Start = preserved.remaining.End
+		}
+		if version, err = e.spoolChanges(ctx, changes, after); err == nil {
+			after, err = version, preserved.readKeys(ctx)
+		}
+		if err == nil && !isRead {
+			resumeKey, err = e.writeSegment(ctx, image, resumeKey, version, preserved)
+		}
+	}
+	if err != nil {
+		return err
+	}
+	extent.header, e.advance.ResolvedVersion = message.AppendHeader(nil, e.page.Header), version
+	return e.finishWithSpool(ctx, image, changes, spool)
 }
 
-// renewIdleVersion logs an empty change, and returns its version if no other change follows version. Otherwise, or after a
-// failure, it returns version.
-func (e *export) renewIdleVersion(ctx context.Context, version kv.Version) (_ kv.Version, isRenewed bool) {
-	renewed, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation)
-	for after := version; err == nil; {
-		page, err := e.log.ReadLoggedChanges(ctx, after)
-		if err != nil || page.ResolvedVersion <= after {
-			break
-		} else if len(page.Changes) > 0 && page.Changes[0].Version == renewed {
-			return renewed, true
-		} else if len(page.Changes) > 0 {
-			break
-		}
-		after = page.ResolvedVersion
+// skipUnchangedVersions returns the version before the first change above version. The log of the skipped ones may have expired.
+func (e *export) skipUnchangedVersions(ctx context.Context, version kv.Version) (kv.Version, error) {
+	if _, err := e.log.LogEmptyChange(ctx, e.page.Header.Incarnation); err != nil {
+		return 0, err
 	}
-	return version, false
+	page, err := e.log.ReadChanges(ctx, aboveAllChanges)
+	if err != nil {
+		return 0, err
+	} else if page.State.Cursor != e.advance.Cursor || page.State.PendingVersion == 0 {
+		return 0, errSuperseded
+	}
+	// A two-phase commit above the resolved version may still lower PendingVersion.
+	return max(version, min(page.State.PendingVersion-1, page.ResolvedVersion)), nil
 }
 
 // writeSegment adds the rows from startKey on at version, for segmentDuration. It returns the next key, or nil after the last.
-func (e *export) writeSegment(ctx context.Context, image *extentWriter, startKey []byte, version kv.Version) (resumeKey []byte, _ error) {
+// preserved may be nil.
+func (e *export) writeSegment(ctx context.Context, image *extentWriter, startKey []byte, version kv.Version, preserved *preservedRows) (resumeKey []byte, _ error) {
 	skipped, err := e.log.FinishCommits(ctx, e.page.Header.Incarnation, version)
 	if err != nil {
 		return nil, err
 	} else if startKey != nil {
 		skipped = append(skipped, keys.Span{Start: keys.RelativeSpan.Start, End: startKey})
 	}
+	state := e.log.ReadState(ctx, e.page.Header.Incarnation, version, skipped)
+	if preserved != nil {
+		state = preserved.replaceInState(state)
+	}
 	endTime := e.config.GetWallTime().Add(segmentDuration)
 	err = image.addState(ctx, func(yield func([]kv.Pair, error) bool) {
-		for pairs, err := range e.log.ReadState(ctx, e.page.Header.Incarnation, version, skipped) {
+		for pairs, err := range state {
 			if !yield(pairs, err) {
 				return
 			} else if len(pairs) > 0 && e.config.GetWallTime().After(endTime) {
@@ -101,17 +133,14 @@ func (e *export) writeSegment(ctx context.Context, image *extentWriter, startKey
 }
 
 func (e *export) continueLongImage(ctx context.Context, image *extentWriter, resumeKey []byte, version kv.Version) error {
-	spool, err := os.CreateTemp("", "baltradb-image-changes-")
+	changes, spool, err := e.startSpool(image)
 	if err != nil {
 		return err
 	}
 	defer spool.Close()
-	changes := &extentWriter{config: e.config, entry: entry{database: e.database, storeID: image.entry.storeID}, spool: spool}
-	if err = os.Remove(spool.Name()); err == nil {
-		version, err = e.spoolChanges(ctx, changes, version)
-	}
+	version, err = e.spoolChanges(ctx, changes, version)
 	for err == nil && resumeKey != nil {
-		if resumeKey, err = e.writeSegment(ctx, image, resumeKey, version); err == nil {
+		if resumeKey, err = e.writeSegment(ctx, image, resumeKey, version, nil); err == nil {
 			version, err = e.spoolChanges(ctx, changes, version)
 		}
 	}
@@ -127,7 +156,26 @@ func (e *export) continueLongImage(ctx context.Context, image *extentWriter, res
 	changes.entry.Extent = message.Extent{From: version - 1, To: version, FirstVersion: version, FirstTime: lastTime, LastTime: lastTime, Size: changes.entry.Size}
 	if image.entry.snapshotChanges, err = e.encodeSnapshots(ctx, version); err != nil {
 		return err
-	} else if err := errors.Join(changes.endBlock(ctx), image.endBlock(ctx)); err != nil {
+	}
+	e.advance.ResolvedVersion = version
+	return e.finishWithSpool(ctx, image, changes, spool)
+}
+
+// startSpool returns a writer for the changes during image, and its temporary file, which the caller closes.
+func (e *export) startSpool(image *extentWriter) (*extentWriter, *os.File, error) {
+	spool, err := os.CreateTemp("", "baltradb-image-changes-")
+	if err != nil {
+		return nil, nil, err
+	} else if err := os.Remove(spool.Name()); err != nil {
+		return nil, nil, errors.Join(err, spool.Close())
+	}
+	return &extentWriter{config: e.config, entry: entry{database: e.database, storeID: image.entry.storeID}, spool: spool}, spool, nil
+}
+
+// finishWithSpool finishes image and changes in one archive.
+func (e *export) finishWithSpool(ctx context.Context, image, changes *extentWriter, spool *os.File) error {
+	defer changes.abort()
+	if err := errors.Join(changes.endBlock(ctx), image.endBlock(ctx)); err != nil {
 		return err
 	}
 	changes.base, changes.archive, changes.spool = image, image.archive, nil
@@ -139,7 +187,7 @@ func (e *export) continueLongImage(ctx context.Context, image *extentWriter, res
 	if _, err := io.Copy(changes.archive, io.NewSectionReader(spool, 0, changes.entry.Size)); err != nil {
 		return err
 	}
-	e.extents, e.advance.ResolvedVersion = append(e.extents, changes), version
+	e.extents = append(e.extents, changes)
 	return changes.finish(ctx)
 }
 

@@ -31,6 +31,15 @@ func (d *testDatabase) uploadWithSender(sender kv.Sender) *Uploader {
 	return uploader
 }
 
+func (d *testDatabase) createClone(name string) (_ *testDatabase, initial pastState) {
+	_, _, state, err := d.ExportDatabase(d.t.Context(), d.name)
+	require.NoError(d.t, err)
+	header, err := d.ImportDatabase(d.t.Context(), name, &message.Create{Header: kv.Header{Budget: storagetest.UnlimitedBudget}}, state)
+	require.NoError(d.t, err)
+	clone := &testDatabase{fixture: d.fixture, name: name, id: header.GetCreationVersion(), expected: maps.Clone(d.expected)}
+	return clone, clone.captureState(header.SchemaVersion)
+}
+
 func TestImageOutlastsTheHistoryOfItsFirstVersion(t *testing.T) {
 	t.Parallel()
 	for _, rowSize := range []int{32 << 10, 128 << 10} {
@@ -103,12 +112,8 @@ func TestFirstImageOfAnIdleCloneOutlastsTheHistoryOfItsVersion(t *testing.T) {
 			for number := range 48 {
 				source.commitRows(makeRows(8, number, 1, makeRandomValue(128<<10)))
 			}
-			_, _, state, err := f.ExportDatabase(t.Context(), source.name)
-			require.NoError(t, err)
-			header, err := f.ImportDatabase(t.Context(), "clone", &message.Create{Header: kv.Header{Budget: storagetest.UnlimitedBudget}}, state)
-			require.NoError(t, err)
-			clone := &testDatabase{fixture: f, name: "clone", id: header.GetCreationVersion(), expected: maps.Clone(source.expected)}
-			states := []pastState{clone.captureState(header.SchemaVersion)}
+			clone, initial := source.createClone("clone")
+			states := []pastState{initial}
 
 			// Each segment has one page. Meanwhile a neighbor writes in a new epoch, and the epochs before the previous one expire.
 			f.config.GetWallTime = func() time.Time {
@@ -134,6 +139,67 @@ func TestFirstImageOfAnIdleCloneOutlastsTheHistoryOfItsVersion(t *testing.T) {
 			f.restartNode()
 			clone.requireStates(append(states, clone.commitRows(makeRows(8, 0, 1, "after")))...)
 			require.Zero(t, uploader.gapCount.Load()+f.uploader.Load().gapCount.Load())
+		})
+	}
+}
+
+func TestFirstImageOfAWrittenCloneKeepsItsHistory(t *testing.T) {
+	t.Parallel()
+	for name, isSplit := range map[string]bool{"one range": false, "split": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const rowCount = 24
+			f := newFixture(t, idleInterval)
+			source := f.createDatabase("source")
+			f.stopUploader()
+			for indexID := uint32(8); indexID <= 11; indexID++ {
+				for number := range rowCount {
+					source.commitRows(makeRows(indexID, number, 1, makeRandomValue(48<<10)))
+				}
+			}
+			clone, initial := source.createClone("clone")
+			states := []pastState{initial}
+			if isSplit {
+				f.SplitDatabase("clone", keys.AppendIndexID(nil, 9), keys.AppendIndexID(nil, 11))
+			}
+			// This commit has two phases, and is pending at the start of the image.
+			states = append(states, clone.commitRows(makeRows(11, 10, 2, makeRandomValue(48<<10))))
+
+			// Each segment has one page and an epoch of its own, and the epochs before it expire.
+			f.config.GetWallTime = func() time.Time {
+				f.timeOffset.Add(int64(segmentDuration + time.Second))
+				return f.GetWallTime()
+			}
+			segmentCount := 0
+			uploader := clone.uploadWithSender(pausingSender{f.Cluster, message.TypeLogEmptyChange, func() {
+				// The first two empty changes follow one segment.
+				if segmentCount++; segmentCount > 2 {
+					f.expireEpochsBefore(states[len(states)-1].version)
+				}
+				f.startNextEpoch(states[len(states)-1].version)
+				written := makeRows(12, 100*segmentCount, 2*preservedReadCount, "inserted")
+				for _, indexID := range []uint32{8, 10, 11} {
+					if indexID != 10 || segmentCount < 3 {
+						written[makeKey(indexID, rowCount-segmentCount%8)], written[makeKey(indexID, 1+segmentCount%8)] = fmt.Sprint("updated", segmentCount), ""
+						// This is logged as a delta.
+						written[makeKey(indexID, 0)] = fmt.Sprint(segmentCount, clone.expected[makeKey(indexID, 0)])
+					}
+				}
+				if segmentCount == 3 {
+					states = append(states, clone.commitRows(written, 10))
+				} else {
+					states = append(states, clone.commitRows(written))
+				}
+			}})
+			require.Greater(t, segmentCount, 4)
+
+			f.config.GetWallTime = f.GetWallTime
+			f.restartNode()
+			clone.requireStates(append(states, clone.commitRows(makeRows(8, 0, 1, "after")))...)
+			require.Zero(t, uploader.gapCount.Load()+f.uploader.Load().gapCount.Load())
+			f.waitUntilUploaded()
+			target, _ := f.recoverFleet(ClusterRestore{Name: "clone", Time: states[2].time})
+			require.True(t, maps.Equal(states[2].expected, exportRows(t, target, "clone")))
 		})
 	}
 }

@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/binary"
@@ -117,8 +118,30 @@ func (l ChangeLog) FinishCommits(ctx context.Context, incarnation, version kv.Ve
 
 // ReadState reads an incarnation at version, apart from drops. It uses one of storage's processors at a time.
 func (l ChangeLog) ReadState(ctx context.Context, incarnation, version kv.Version, drops []keys.Span) kv.State {
+	return l.ReadSpans(ctx, incarnation, version, keys.ListRemainingSpans(drops))
+}
+
+// ReadSpans is ReadState for spans.
+func (l ChangeLog) ReadSpans(ctx context.Context, incarnation, version kv.Version, spans []keys.Span) kv.State {
 	const pageLimit = 4096
-	return l.openIncarnation(incarnation).readSpans(ctx, version, keys.ListRemainingSpans(drops), pageLimit)
+	return l.openIncarnation(incarnation).readSpans(ctx, version, spans, pageLimit)
+}
+
+// ReadKeys returns a pair for each of readKeys at version. That of an absent key has no value.
+func (l ChangeLog) ReadKeys(ctx context.Context, incarnation, version kv.Version, readKeys [][]byte) ([]kv.Pair, error) {
+	reader := l.openIncarnation(incarnation).beginStateRead(version)
+	defer reader.Rollback()
+	reads, pairs := make([]kv.Read, len(readKeys)), make([]kv.Pair, len(readKeys))
+	for index, key := range readKeys {
+		reads[index].Start, pairs[index].Key = key, key
+	}
+	results, err := reader.Read(ctx, reads, kv.ReadOptions{})
+	for index, result := range results {
+		if len(result.Pairs) > 0 {
+			pairs[index].Value = bytes.Clone(result.Pairs[0].Value)
+		}
+	}
+	return pairs, err
 }
 
 // VersionedPair is a logged chunk's first key and its writes, or a sequence's record.

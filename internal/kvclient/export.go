@@ -69,14 +69,20 @@ func (c *Client) ExportDatabase(ctx context.Context, name string) (kv.Header, kv
 	}, nil
 }
 
+// beginStateRead returns a transaction that reads at snapshot, without locks.
+func (d *database) beginStateRead(snapshot kv.Version) *txn {
+	reader := d.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter(), IsAdmitted: true}).(*txn)
+	reader.snapshot = snapshot
+	reader.DescribeStatement(kv.Statement{IsReadOnly: true})
+	return reader
+}
+
 // readSpans reads sorted spans at snapshot, without locks. pageLimit is the kv.Read.Limit of all pages but a span's first;
 // unless it is zero, none is read ahead.
 func (d *database) readSpans(ctx context.Context, snapshot kv.Version, spans []keys.Span, pageLimit int) kv.State {
 	return func(yield func([]kv.Pair, error) bool) {
-		reader := d.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter(), IsAdmitted: true}).(*txn)
+		reader := d.beginStateRead(snapshot)
 		defer reader.Rollback()
-		reader.snapshot = snapshot
-		reader.DescribeStatement(kv.Statement{IsReadOnly: true})
 		for _, span := range spans {
 			for read, hasMore := (kv.Read{Start: span.Start, End: span.End}), true; hasMore; {
 				results, err := reader.Read(ctx, []kv.Read{read}, kv.ReadOptions{})
