@@ -282,3 +282,62 @@ func TestFormerLeaderLeavesAYoungExportToItsSuccessorOnce(t *testing.T) {
 		require.ErrorIs(t, <-outcomes, expected)
 	}
 }
+
+func TestHeldUploadFollowsEarlierAcknowledgedBacklogs(t *testing.T) {
+	t.Parallel()
+	database, link, releaseLink := newSlowFixture(t)
+	neighbor := database.createDatabase("neighbor")
+	neighbor.flushChanges()
+	database.waitUntilUploaded()
+	// This backlog is not urgent, and the next round is an hour away.
+	startTime := time.Now()
+	acknowledged := database.commitRows(makeRows(8, 0, 1, makeRandomValue(excessSize/10)))
+	neighbor.deferredUpload = new(kv.PendingUpload)
+	held := neighbor.commitRows(makeRows(8, 0, 1, makeRandomValue(excessSize)))
+	database.waitUntil("an upload has reached the link", func(Statistics) bool { return link.blockedCount.Load() > 0 })
+	neighborKey := database.OpenChangeLog(neighbor.name).GetHomeKey()
+	blockedCount, precedingNames := link.blockedCount.Load(), database.ListPrecedingBacklogs(neighborKey)
+	// The deferral ends after 10 s of the version clock, which the fixture cannot stop.
+	if time.Since(startTime) < 9*time.Second {
+		require.Equal(t, []string{"app"}, precedingNames)
+		require.EqualValues(t, 1, blockedCount)
+	}
+	require.Empty(t, database.ListPrecedingBacklogs(database.OpenChangeLog(database.name).GetHomeKey()))
+
+	// The acknowledged backlog is stuck, and cannot starve the held one.
+	database.startNextEpoch(held.version)
+	database.waitUntil("both uploads have reached the link", func(Statistics) bool { return link.blockedCount.Load() == 2 })
+	require.Empty(t, database.ListPrecedingBacklogs(neighborKey))
+	releaseLink()
+	database.waitUntil("both are uploaded", func(Statistics) bool {
+		return database.isUploaded(acknowledged.version) && neighbor.isUploaded(held.version)
+	})
+}
+
+func TestRestoreNamesADatabaseWhoseFirstImageIsOverdue(t *testing.T) {
+	t.Parallel()
+	source, link, releaseLink := newSlowFixture(t)
+	source.uploadRate.Store(1 << 40)
+	source.commitRows(makeRows(8, 0, 1, makeRandomValue(excessSize)))
+	clone, _ := source.createClone("clone")
+	uploader := source.uploader.Load()
+	uploader.ObserveChange(clone.name, source.GetWallTime().UnixMicro(), true)
+	source.waitUntil("the image has reached the link", func(Statistics) bool { return link.blockedCount.Load() > 0 })
+	restoreClone := func() RestoreReport {
+		report, err := ClusterRestore{Source: source.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Name: clone.name}.Run(t.Context())
+		require.NoError(t, err)
+		return report
+	}
+	require.NoError(t, uploader.recordPendingCreations(t.Context()))
+	require.Empty(t, restoreClone().Failures, "a recent creation is like any recent commit")
+
+	source.timeOffset.Add(int64(2 * message.MaxUnlistedCreationAge))
+	uploader.maintenance.observeRound()
+	source.waitUntil("a restore names the clone", func(Statistics) bool { return restoreClone().Failures[clone.name] == errNeverUploaded.Error() })
+
+	releaseLink()
+	clone.flushChanges()
+	report := restoreClone()
+	require.Empty(t, report.Failures)
+	require.Equal(t, 1, report.RestoredCount)
+}

@@ -160,6 +160,10 @@ func (f *fixture) ListMissingTombstones(span keys.Span, storeIDs []uint64, visit
 	return f.server.Load().ListMissingTombstones(span, storeIDs, visit)
 }
 
+func (f *fixture) ListPrecedingBacklogs(prefix []byte) []string {
+	return f.server.Load().ListPrecedingBacklogs(prefix)
+}
+
 func (f *fixture) ListLedSpans() []keys.Span { return f.server.Load().ListLedSpans() }
 
 func (f *fixture) ReadCheckpointPage(span keys.Span, windowStart int64) ([]message.ManifestRecord, []byte, error) {

@@ -80,6 +80,7 @@ func (u *Uploader) maintainManifest(ctx context.Context) {
 	})
 	var roundCount int
 	serveRequests(ctx, u, u.maintenance.logRounds, func(struct{}) (err error) {
+		err = u.recordPendingCreations(ctx)
 		// An idle cluster appends no segment after the finalization of its upgrade.
 		for _, writer := range []*manifest.Writer{uploadWriter, checkpointWriter} {
 			err = errors.Join(err, writer.RegisterCurrentLog(ctx, (*u.storeIDs.Load())[0]))

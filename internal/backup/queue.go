@@ -48,6 +48,8 @@ type job struct {
 	lane lane
 	// pendingTime is when the work arose, and nextPendingTime, unless it is zero, when more arose during the run.
 	pendingTime, nextPendingTime int64
+	// reportedTime is the last pendingTime of addJob, and examinedTime the last reportedTime of markExamined.
+	reportedTime, examinedTime int64
 	// failureTime is the end of the last run that has failed.
 	failureTime         int64
 	isRunning, isUrgent bool
@@ -129,6 +131,7 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 		added = &job{jobKey: key, lane: preferredLane, pendingTime: pendingTime}
 		q.jobs[key] = added
 	}
+	added.reportedTime = pendingTime
 	becomesUrgent := isUrgent && !added.isUrgent
 	added.isUrgent = added.isUrgent || isUrgent
 	switch {
@@ -176,6 +179,38 @@ func (q *jobQueue) expediteJob(key jobKey, pendingTime int64) bool {
 		q.lanes[found.lane].MoveToFront(found.element)
 	}
 	return true
+}
+
+// startJob queues a job that waits for the next round.
+func (q *jobQueue) startJob(key jobKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	// A failed job is repeated only by a round.
+	if found := q.jobs[key]; found != nil && !q.isPaused && !found.isRunning && found.element == nil && found.failureTime < found.pendingTime {
+		q.enqueueLocked(found, found.lane)
+	}
+}
+
+// listUnexaminedJobs returns copies of the jobChanges whose reportedTime precedes endTime, and is new to markExamined.
+func (q *jobQueue) listUnexaminedJobs(endTime int64) (listed []job) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, pending := range q.jobs {
+		if pending.kind == jobChanges && pending.reportedTime < endTime && pending.reportedTime != pending.examinedTime {
+			listed = append(listed, *pending)
+		}
+	}
+	return listed
+}
+
+func (q *jobQueue) markExamined(examined []job) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for _, copied := range examined {
+		if found := q.jobs[copied.jobKey]; found != nil {
+			found.examinedTime = copied.reportedTime
+		}
+	}
 }
 
 func (q *jobQueue) clearFailureTimes() {

@@ -95,6 +95,9 @@ func (u *Uploader) checkWitnessStalls(ctx context.Context) {
 // ExpediteUpload moves a database's upload to the front. No commit waits for a store that is silent or has stalled, for an
 // upload that has failed, or for the backlog of these.
 func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
+	if u.getUntriedStoreIDs() != nil {
+		return true
+	}
 	pendingDuration := time.Duration(u.config.getTime()-pendingTime) * time.Microsecond
 	isSilent := u.isStoreSilent() || u.config.Store.hasStalledWithin(max(pendingDuration, 2*stallRecordInterval)) || u.hasSuspectedStall()
 	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
@@ -108,8 +111,11 @@ func (u *Uploader) isStoreSilent() bool {
 // GetUploadRate returns the measured rate of the link in bytes per second.
 func (u *Uploader) GetUploadRate() int64 { return cmp.Or(u.uploadRate.Load(), initialUploadRate) }
 
-// IsOtherStore is false until the store has answered. It uses the identities that jobs use, since a true result starts an urgent one.
+// IsOtherStore is false until the store has answered. It uses the identities of the next job, since a true result starts an urgent one.
 func (u *Uploader) IsOtherStore(storeID uint64) bool {
+	if untried := u.getUntriedStoreIDs(); untried != nil {
+		return !slices.Contains(untried, storeID)
+	}
 	ids := u.storeIDs.Load()
 	return ids != nil && !slices.Contains(*ids, storeID)
 }

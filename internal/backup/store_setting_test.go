@@ -336,3 +336,28 @@ func TestEveryAbandonedStoreIsSealed(t *testing.T) {
 	require.ErrorIs(t, f.openDirectory(f.directory).CheckRestorable(t.Context()), ErrSealedStore)
 	require.Empty(t, f.coordinator.GetSetting().NextURL)
 }
+
+func TestCommitWaitsForItsImageBeforeARoundHasSeenTheNextStore(t *testing.T) {
+	t.Parallel()
+	f, database := newSettingFixture(t)
+	formerID := f.coordinator.GetSetting().StoreIDs[0]
+	f.stopUploader()
+	// The first round stays in ReportCutOff, after the failure of the former store.
+	hasEndedRound, mayContinue := make(chan struct{}), make(chan struct{})
+	continueRounds := sync.OnceFunc(func() { close(mayContinue) })
+	defer continueRounds()
+	blockRounds := sync.OnceFunc(func() {
+		close(hasEndedRound)
+		<-mayContinue
+	})
+	f.config.ReportCutOff = func(bool) { blockRounds() }
+	f.restartNode()
+	<-hasEndedRound
+	f.uploader.Load().pauseJobs()
+
+	require.NoError(t, f.setStore(t.TempDir(), ChangeByAbandoning))
+	require.True(t, database.commitAndObserve(8, 1, continueRounds))
+	page, err := database.OpenChangeLog(database.name).ReadChanges(t.Context(), aboveAllChanges)
+	require.NoError(t, err)
+	require.NotEqual(t, formerID, page.State.StoreID)
+}

@@ -26,6 +26,8 @@ const (
 	// A round starts at least minJobRate exports per second, and all within 1/roundSpreadDivisor of the interval. A burst
 	// would delay the tenants' requests. Their results are recorded recordGroupSize at a time, at half that pace per group.
 	minJobRate, roundSpreadDivisor, recordGroupSize = 500, 3, 16
+	// heldJobDelay is the period at which deferHeldJob reconsiders a job.
+	heldJobDelay = 50 * time.Millisecond
 	// jobTimeout bounds a compaction.
 	jobTimeout = 15 * time.Minute
 
@@ -55,7 +57,8 @@ type Node interface {
 	ListBackupWork(span keys.Span, visitDatabase func(name string, state message.BackupState), visitDeletion func(name string, databaseID kv.Version)) error
 	// ListMissingTombstones calls visit for each deletion in span whose tombstone is in no store with one of storeIDs.
 	ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(name string, databaseID kv.Version)) error
-	// ListLedSpans and ReadCheckpointPage are those of concurrency.Server.
+	// ListLedSpans, ListPrecedingBacklogs and ReadCheckpointPage are those of concurrency.Server.
+	ListPrecedingBacklogs(prefix []byte) (names []string)
 	ListLedSpans() []keys.Span
 	ReadCheckpointPage(span keys.Span, windowStart int64) (records []message.ManifestRecord, end []byte, err error)
 }
@@ -71,6 +74,8 @@ type Uploader struct {
 	// storeIDs are those of the last successful round.
 	storeIDs   atomic.Pointer[[]uint64]
 	roundError atomic.Pointer[error]
+	// lastRoundSetting is nil until the end of the first round.
+	lastRoundSetting atomic.Pointer[roundSetting]
 	// needsWriteProbe is set from a failure of the store until a round has written to it.
 	needsWriteProbe atomic.Bool
 	// answerTime is the end of the last successful round or else the start, and outageTime the last time without a working store.
@@ -179,17 +184,21 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 	workers.Go(func() { u.serveRateProbes(ctx) })
 	// failingSince is the start of the first of the successive rounds that have failed.
 	var failingSince time.Time
-	for u.waitForRound(ctx) {
+	for seen := (roundSetting{changed: u.config.Store.watchSetting()}); u.waitForRound(ctx, seen.changed); {
+		// The channel precedes the identities, so no change is missed.
+		seen.changed = u.config.Store.watchSetting()
+		seen.storeIDs = u.config.Store.getSettingStoreIDs()
 		startTime := time.Now()
 		err := u.startRound(ctx)
 		u.roundError.Store(&err)
 		if err == nil {
-			failingSince = time.Time{}
+			failingSince, seen.storeIDs = time.Time{}, *u.storeIDs.Load()
 		} else {
 			failingSince = cmp.Or(failingSince, startTime)
 			u.reportFailure(ctx, err)
 			u.pauseJobs()
 		}
+		u.lastRoundSetting.Store(new(seen))
 		if u.config.ReportCutOff != nil {
 			u.config.ReportCutOff(!failingSince.IsZero() && time.Since(failingSince) > u.interval/2 && u.isStoreAvailableElsewhere(ctx))
 		}
@@ -200,11 +209,11 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 	}
 }
 
-func (u *Uploader) waitForRound(ctx context.Context) bool {
+func (u *Uploader) waitForRound(ctx context.Context, settingChanged <-chan struct{}) bool {
 	select {
 	case <-time.After(u.interval - u.interval/earlyRoundDivisor):
 	case <-u.queue.earlyRoundRequests:
-	case <-u.config.Store.watchSetting():
+	case <-settingChanged:
 	case <-ctx.Done():
 	}
 	return ctx.Err() == nil
@@ -281,8 +290,10 @@ func (u *Uploader) reportFailure(ctx context.Context, err error) {
 
 func (u *Uploader) runJobs(ctx context.Context, source lane) {
 	for run, isOpen := u.queue.takeJob(source); isOpen; run, isOpen = u.queue.takeJob(source) {
-		if source == changeLane && !run.isUrgent && u.pacer.Wait(ctx) != nil {
+		if source == changeLane && !run.isUrgent && u.pacer.Wait(ctx) != nil || !u.waitUntilIdentityIsTried(ctx) {
 			return
+		} else if u.deferHeldJob(run) {
+			continue
 		}
 		exported, err := u.runJob(ctx, run)
 		if exported == nil || err != nil {
@@ -298,6 +309,27 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// deferHeldJob postpones a large upload for which commits still wait, and starts those of earlier acknowledged backlogs instead.
+// Only these have a deadline, and their forecast has not counted it. A deferred job occupies no worker.
+func (u *Uploader) deferHeldJob(run job) (isDeferred bool) {
+	if run.kind != jobChanges || run.lane != bulkLane && run.lane != imageLane {
+		return false
+	}
+	names := u.node.ListPrecedingBacklogs(u.config.Client.OpenChangeLog(run.database.name).GetHomeKey())
+	if len(names) == 0 {
+		return false
+	}
+	for _, name := range names {
+		u.queue.startJob(jobKey{database: databaseKey{name: name}})
+	}
+	outcome := outcomeNeedsBulkLane
+	if run.lane == imageLane {
+		outcome = outcomeNeedsImageLane
+	}
+	time.AfterFunc(heldJobDelay, func() { u.queue.finishJob(run, outcome, u.config.getTime()) })
+	return true
 }
 
 // runJob returns nil if no upload follows.

@@ -1,9 +1,14 @@
 package message
 
 import (
+	"time"
+
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 )
+
+// MaxUnlistedCreationAge is the age from which the manifest lists a database without a first image. A usual upload takes less.
+const MaxUnlistedCreationAge = 5 * time.Second
 
 // BackupState is the progress of one database's backup. It is stored in the usage record. Times are Unix microseconds.
 type BackupState struct {

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -148,7 +149,32 @@ func (a *attempt) estimateUploadDurationLocked(size int) time.Duration {
 
 func (a *attempt) updateNodeBacklogLocked() {
 	backlog := &a.view.backlog
-	backlog.neighborSize, backlog.smallNeighborSize = a.server.backlog.updateSize(a.tenant.prefix, databaseBacklog{leader: a.view.leader, size: backlog.size, updateTime: a.now})
+	summary := databaseBacklog{leader: a.view.leader, size: backlog.size, updateTime: a.now, pendingVersion: a.view.backup.PendingVersion}
+	if summary.pendingVersion == 0 && len(backlog.parts) > 0 {
+		// The first change precedes the update of the state.
+		summary.pendingVersion = backlog.parts[0].lastVersion
+	}
+	summary.isHeld = backlog.excessVersion != 0 && summary.pendingVersion >= backlog.excessVersion
+	backlog.neighborSize, backlog.smallNeighborSize = a.server.backlog.updateSize(a.tenant.prefix, summary)
+}
+
+// ListPrecedingBacklogs returns nothing unless the backlog of the database of prefix starts with its excess. It then returns the
+// databases with an earlier, acknowledged backlog above backlogPartSize that can still be in time. So it returns nothing once the
+// excess is promisedBackupLag old.
+func (s *Server) ListPrecedingBacklogs(prefix []byte) (names []string) {
+	s.backlog.mutex.Lock()
+	defer s.backlog.mutex.Unlock()
+	held, now := s.backlog.byPrefix[string(prefix)], s.history.Now()
+	if !held.isHeld {
+		return nil
+	}
+	for neighborPrefix, neighbor := range s.backlog.byPrefix {
+		isInTime := time.Duration(now-neighbor.pendingVersion)*time.Microsecond < promisedBackupLag
+		if !neighbor.isHeld && neighbor.pendingVersion < held.pendingVersion && isInTime && !neighbor.leader.isStopped.Load() {
+			names = append(names, keys.GetDatabaseName([]byte(neighborPrefix)))
+		}
+	}
+	return names
 }
 
 // nodeBacklog holds the backlogs that compete for a node's link to the store.
@@ -165,6 +191,9 @@ type databaseBacklog struct {
 	leader     *leader
 	size       int
 	updateTime time.Duration
+	// pendingVersion is that of the first change. isHeld is set if that is the excess.
+	pendingVersion kv.Version
+	isHeld         bool
 }
 
 // roundUpSize returns an upper bound of size that changes only when size doubles, so that few commits report to the node.

@@ -14,8 +14,8 @@ import (
 // takes effect or is acknowledged. See journal/backup-lag.md.
 
 const (
-	// maxBackupLag leaves slack for the replication of a commit within the promised 10 s.
-	maxBackupLag = 8 * time.Second
+	// maxBackupLag leaves slack for the replication of a commit within promisedBackupLag.
+	maxBackupLag, promisedBackupLag = 8 * time.Second, 10 * time.Second
 	// uploadAttemptCount allows for a new leader that repeats the upload, or shares the link with the former one.
 	uploadAttemptCount = 2
 	// An upload that is expected to take over maxDeferredUploadDuration does not wait for the next round.
@@ -123,6 +123,7 @@ func (a *attempt) holdAcknowledgmentLocked(pending *proposal, version kv.Version
 	a.response.NeedsUpload = forecast.isLate
 	if forecast.isLate && backlog.excessVersion == 0 && backlog.size > backlogPartSize {
 		backlog.backupExcess, pending.storesUsage = backupExcess{excessVersion: version, excessSize: backlog.size}, true
+		a.updateNodeBacklogLocked()
 	}
 	if forecast.isUrgent {
 		listener, name := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix)

@@ -33,7 +33,10 @@ func (s *Server) ReadCheckpointPage(span keys.Span, windowStart int64) (records 
 	if rangeLeader == nil {
 		return nil, nil, nil
 	}
-	page := checkpointPage{span: span.Intersect(rangeLeader.span), windowStart: windowStart}
+	page := checkpointPage{span: span.Intersect(rangeLeader.span), windowStart: windowStart, minUnlistedTime: math.MinInt64}
+	if listener := s.config.Backup; listener != nil {
+		page.minUnlistedTime = listener.GetWallTime().Add(-message.MaxUnlistedCreationAge).UnixMicro()
+	}
 	isOpen := s.useEngine(func() {
 		// One iterator shows all spaces at one moment.
 		if page.iterator, err = s.config.Engine.NewIter(nil); err == nil {
@@ -51,7 +54,9 @@ type checkpointPage struct {
 	iterator    *pebble.Iterator
 	span        keys.Span
 	windowStart int64
-	records     []message.ManifestRecord
+	// minUnlistedTime is the time from which a pending creation is omitted.
+	minUnlistedTime int64
+	records         []message.ManifestRecord
 	// keyCount is the number of keys that the current call of addRecords has read.
 	keyCount int
 }
@@ -118,8 +123,9 @@ func (p *checkpointPage) addDatabase(prefix, storedHeader []byte) error {
 		_, state, err = decodeUsage(value)
 		return false, err
 	})
-	// Like any commit, a creation is not part of the backup before its upload.
-	if isCreationPending := state.StoreID == 0 && !state.HasGap && state.PendingVersion == header.GetCreationVersion(); isCreationPending || err != nil {
+	// Like any recent commit, a recent creation is not part of the backup before its upload.
+	isCreationPending := state.StoreID == 0 && !state.HasGap && state.PendingVersion == header.GetCreationVersion()
+	if isCreationPending && state.PendingTime >= p.minUnlistedTime || err != nil {
 		return err
 	}
 	record := message.ManifestRecord{
