@@ -10,7 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
-// copyTimeout bounds a request that copies a whole database.
+// copyTimeout bounds a request that copies a whole database, or checks every object of its backup.
 const copyTimeout = time.Hour
 
 type createSnapshotInput struct {
@@ -31,7 +31,7 @@ type restoreInput struct {
 func (s *server) registerRestoreOperations() {
 	const snapshotsPath = databasePath + "/snapshots"
 	register(s.api, route{method: http.MethodPost, path: snapshotsPath, id: "create-snapshot",
-		summary: "Record a database's current state", status: http.StatusCreated}, s.createSnapshot)
+		summary: "Record a database's current state", status: http.StatusCreated, timeout: copyTimeout}, s.createSnapshot)
 	register(s.api, route{method: http.MethodGet, path: snapshotsPath, id: "list-snapshots",
 		summary: "List a database's snapshots"}, s.listSnapshots)
 	register(s.api, route{method: http.MethodDelete, path: snapshotsPath + "/{id}", id: "delete-snapshot",

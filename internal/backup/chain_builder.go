@@ -62,8 +62,10 @@ func (b *chainBuilder) buildChain() ([]message.Extent, error) {
 			}
 		}
 	}
+	// If the next extent continues the chain, those beyond it precede the target only by the clock of another leader.
+	isContinued := b.next != nil && (b.next.From == cursor || b.next.From < cursor && cursor < b.next.To)
 	for _, extent := range b.changes {
-		if !b.hasImage || extent.FirstVersion > cursor {
+		if !b.hasImage || extent.FirstVersion > cursor && !isContinued {
 			return nil, fmt.Errorf("%w: choose a time before %s", kv.ErrHistoryGap, formatTime(extent.FirstTime))
 		}
 	}

@@ -65,6 +65,8 @@ type export struct {
 	advance message.AdvanceBackup
 	// hasMore is set if resolved changes remain. needsImageJob is set if exportImage is due.
 	hasMore, needsImageJob bool
+	// endsWithOptionalImage is set if an image that only shortens replays may be the last extent of the database.
+	endsWithOptionalImage bool
 }
 
 func (c *Config) newExport(name string, storeIDs []uint64, allowsLargeImage bool) *export {
@@ -173,6 +175,7 @@ func (e *export) exportImage(ctx context.Context) error {
 	} else if !slices.Contains(e.storeIDs, e.page.State.StoreID) {
 		return errSuperseded
 	}
+	e.endsWithOptionalImage = e.page.State.PendingVersion == 0
 	return e.writeImageAtCursor(ctx)
 }
 
@@ -217,6 +220,7 @@ func (e *export) continueChain(ctx context.Context) error {
 	if e.page.State.WasSplit || e.writeImage(ctx, makeImageExtent(last.Version, last.Time), last.Incarnation, last.Version, true) != nil {
 		e.extents, e.needsImageJob = e.extents[:extentCount], true
 	}
+	e.endsWithOptionalImage = !e.needsImageJob && !e.hasMore
 	return nil
 }
 

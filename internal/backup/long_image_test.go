@@ -172,6 +172,7 @@ func TestFirstImageOfAWrittenCloneKeepsItsHistory(t *testing.T) {
 			}
 			segmentCount := 0
 			uploader := clone.uploadWithSender(pausingSender{f.Cluster, message.TypeLogEmptyChange, func() {
+				require.Less(t, segmentCount, 2*rowCount, "the image reads the rows that are inserted ahead of it")
 				// The first two empty changes follow one segment.
 				if segmentCount++; segmentCount > 2 {
 					f.expireEpochsBefore(states[len(states)-1].version)

@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
@@ -22,18 +24,23 @@ const (
 	maxFlushPollDelay, flushTimeout = 20 * time.Millisecond, 5 * time.Minute
 	// pollsPerProbe is the period at which a flush checks that the store is reachable.
 	pollsPerProbe = 50
+	// maxReplayCount bounds the concurrent replays of a Reader, and so their memory and temporary files.
+	maxReplayCount = 16
 )
 
 var errIncompleteStore = errors.New("the backup store lacks an object")
 
 // Reader returns past states of the databases of a running cluster. It is safe for concurrent use.
 type Reader struct {
-	config *Config
+	config      *Config
+	replaySlots *semaphore.Weighted
+	// replayCount is the number of acquired slots.
+	replayCount atomic.Int64
 }
 
 // NewReader makes no request.
 func NewReader(config Config) *Reader {
-	return &Reader{config: config.applyDefaults()}
+	return &Reader{config: config.applyDefaults(), replaySlots: semaphore.NewWeighted(maxReplayCount)}
 }
 
 // ReadVersion returns a database's state at version, which is in the restore window or is that of a snapshot.
@@ -130,7 +137,7 @@ func (r *Reader) handleMissingExtent(ctx context.Context, name string, missing m
 func (s *Store) findMissingExtents(ctx context.Context, extents []message.Extent) (missing []message.Extent, _ error) {
 	sizes := make([]int64, len(extents))
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(maxConcurrentRequestCount)
+	group.SetLimit(maxIdleConnectionCount)
 	for index, extent := range extents {
 		group.Go(func() (err error) {
 			sizes[index], err = s.getSize(ctx, s.makeObjectKey(extent.Object))
@@ -268,7 +275,15 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 		return nil, err
 	}
 	return func(yield func([]kv.Pair, error) bool) {
-		for pairs, err := range r.replayChainOrCopies(ctx, database, chain, target) {
+		if err := r.replaySlots.Acquire(ctx, 1); err != nil {
+			yield(nil, err)
+			return
+		}
+		defer r.replaySlots.Release(1)
+		// The Nth oldest replay has at most 1/N of maxReplayMemorySize, so all have less than 3.4 times that.
+		memorySize := maxReplayMemorySize / int(r.replayCount.Add(1))
+		defer r.replayCount.Add(-1)
+		for pairs, err := range r.replayChainOrCopies(ctx, database, chain, target, memorySize) {
 			if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
 				err = fmt.Errorf("%w, as after \"backup set-store --abandon-former\": %w", kv.ErrHistoryMissing, err)
 			} else if err != nil {
@@ -282,14 +297,14 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 }
 
 // replayChainOrCopies repeats a replay with the result of Config.relocateChain, if an object is missing before its first rows.
-func (r *Reader) replayChainOrCopies(ctx context.Context, database databaseKey, chain []message.Extent, target position) kv.State {
+func (r *Reader) replayChainOrCopies(ctx context.Context, database databaseKey, chain []message.Extent, target position, memorySize int) kv.State {
 	return func(yield func([]kv.Pair, error) bool) {
 		store, hasRows := r.config.Store, false
-		for pairs, err := range store.replayChain(ctx, chain, target) {
+		for pairs, err := range store.replayChainWithMemoryLimit(ctx, chain, target, memorySize) {
 			if isMissingObject(err) && !hasRows {
 				relocated, searchError := r.config.relocateChain(ctx, database, chain)
 				if relocated != nil {
-					store.replayChain(ctx, relocated, target)(yield)
+					store.replayChainWithMemoryLimit(ctx, relocated, target, memorySize)(yield)
 					return
 				} else if searchError != nil {
 					// This hides an archive that a collection has just deleted from isMissingObject, since its copy may exist.

@@ -75,10 +75,15 @@ type replay struct {
 }
 
 func (s *Store) replayChain(ctx context.Context, chain []message.Extent, target position) kv.State {
+	return s.replayChainWithMemoryLimit(ctx, chain, target, maxReplayMemorySize)
+}
+
+// replayChainWithMemoryLimit sorts the changes beyond memorySize in temporary files.
+func (s *Store) replayChainWithMemoryLimit(ctx context.Context, chain []message.Extent, target position, memorySize int) kv.State {
 	return func(yield func([]kv.Pair, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		r := &replay{store: s, chain: chain, yield: yield, writes: recordstore.Store{Meter: admission.NewUnlimitedMeter(), MaxMemorySize: invariants.VaryValue("maxReplayMemorySize", maxReplayMemorySize, 64<<10)}}
+		r := &replay{store: s, chain: chain, yield: yield, writes: recordstore.Store{Meter: admission.NewUnlimitedMeter(), MaxMemorySize: invariants.VaryValue("maxReplayMemorySize", memorySize, 64<<10)}}
 		defer r.writes.Clear()
 		err := r.loadChanges(ctx, target)
 		if err == nil {

@@ -1,12 +1,17 @@
 package backup
 
 import (
+	"context"
+	"iter"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient/recordstore"
 )
 
@@ -21,4 +26,45 @@ func TestReplayReadsSmallWritesInOneBatch(t *testing.T) {
 	written, err := r.readWrites(&span)
 	require.NoError(t, err)
 	require.Equal(t, keyCount, len(written))
+}
+
+func TestReaderBoundsItsConcurrentReplays(t *testing.T) {
+	t.Parallel()
+	database := newFixture(t, idleInterval).createDatabase("app")
+	state := database.commitRows(makeRows(8, 0, 1, "row"))
+	replayed, err := database.reader.ReadVersion(t.Context(), database.name, database.id, state.version)
+	require.NoError(t, err)
+	var stopReplay func()
+	for range maxReplayCount {
+		next, stop := iter.Pull2(iter.Seq2[[]kv.Pair, error](replayed))
+		defer stop()
+		_, err, _ := next()
+		require.NoError(t, err)
+		stopReplay = stop
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	waiting, err := database.reader.ReadVersion(ctx, database.name, database.id, state.version)
+	require.NoError(t, err)
+	time.AfterFunc(200*time.Millisecond, cancel)
+	for _, err := range waiting {
+		require.ErrorIs(t, err, context.Canceled)
+	}
+	stopReplay()
+	database.requireStates(state)
+}
+
+func TestChainEndsBeforeAnExtentThatALateClockHasDated(t *testing.T) {
+	image := message.Extent{IsBase: true, To: 1, FirstVersion: 1, FirstTime: 10, LastTime: 10}
+	skewed := message.Extent{From: 2, To: 3, FirstVersion: 3, FirstTime: 22, LastTime: 22}
+	builder := chainBuilder{target: position{version: latestPosition.version, time: 25}}
+	builder.addExtent(image)
+	builder.addExtent(skewed)
+	_, err := builder.buildChain()
+	require.ErrorIs(t, err, kv.ErrHistoryGap, "the extent between them is missing")
+
+	builder.addExtent(message.Extent{From: 1, To: 2, FirstVersion: 2, FirstTime: 30, LastTime: 30})
+	chain, err := builder.buildChain()
+	require.NoError(t, err)
+	require.Equal(t, []message.Extent{image}, chain)
 }

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -8,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/rolepassword"
 )
 
 func makePasswordKey(roleNumber int) string { return makeKey(keys.RolePasswordIndexID, roleNumber) }
@@ -47,4 +50,31 @@ func TestReplacementKeepsTheRolePasswordsOfTheTarget(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, report.Failures)
 	require.Equal(t, rows{makePasswordKey(0): "current", row: "earlier"}, exportRows(t, restored, "app"))
+}
+
+// racingCluster calls race after each OpenDatabase.
+type racingCluster struct {
+	kv.Cluster
+	race func()
+}
+
+func (c racingCluster) OpenDatabase(ctx context.Context, name string, knownVersion kv.Version) (kv.Database, kv.Header, kv.Catalog, error) {
+	defer c.race()
+	return c.Cluster.OpenDatabase(ctx, name, knownVersion)
+}
+
+func TestRestoreLosesToOneThatSwitchesWhileItReadsThePasswords(t *testing.T) {
+	t.Parallel()
+	for _, racedOpenNumber := range []int{1, 2} {
+		ctx, database, openCount := t.Context(), newFixture(t, fastInterval).createDatabase("app"), 0
+		replaced := kv.Snapshot{Incarnation: database.id}
+		cluster := racingCluster{Cluster: database.Client, race: func() {
+			if openCount++; openCount == racedOpenNumber {
+				_, err := database.RestoreDatabase(ctx, database.name, replaced, nil)
+				require.NoError(t, err)
+			}
+		}}
+		_, err := rolepassword.RestoreDatabase(ctx, cluster, database.name, replaced, func(func([]kv.Pair, error) bool) {})
+		require.ErrorIs(t, err, kv.ErrLoadAborted)
+	}
 }

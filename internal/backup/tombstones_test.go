@@ -2,8 +2,10 @@ package backup
 
 import (
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -209,6 +211,33 @@ func TestRollbackDiscardsOnlyAnEarlierDeletionThatAReplicaHasOutlived(t *testing
 			status, err := store.LoadDeletionStatus(t.Context(), "app", 7, func() (int64, error) { return testCase.uploadTime, nil })
 			require.NoError(t, err)
 			require.Equal(t, testCase.expected, status)
+		})
+	}
+}
+
+func TestChangeAfterADeletionElsewhereCountsAfterItsRetention(t *testing.T) {
+	t.Parallel()
+	for name, rowSize := range map[string]int{"image with the changes": maxSmallDatabaseSize * 9 / 10, "later image": 2 * maxSmallDatabaseSize} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			original := newFixture(t, fastInterval).createDatabase("app")
+			copied, _ := original.recoverWithSnapshots("second")
+			copied.waitUntilUploaded()
+			require.NoError(t, original.newService().DeleteDatabase(t.Context(), "app"))
+			copied.timeOffset.Add(int64(time.Minute))
+			hasLaterImage := func(Statistics) bool {
+				return slices.ContainsFunc(copied.listExtents()[1:], func(extent message.Extent) bool { return extent.IsBase })
+			}
+			for size := 0; size <= minReplayCost+rowSize/2; size += rowSize {
+				copied.commitRows(makeRows(8, 0, 1, makeRandomValue(rowSize)))
+				copied.waitUntilUploaded()
+			}
+			copied.waitUntil("the database has another image", hasLaterImage)
+			copied.waitUntil("the image job has ended", func(Statistics) bool { return len(copied.uploader.Load().queue.listNames()) == 0 })
+			copied.collectAfterWindow()
+			require.True(t, copied.listExtents()[0].From == copied.listExtents()[0].To, "retention has removed the changes")
+			recovered, _ := copied.recoverFleet(ClusterRestore{})
+			require.True(t, maps.Equal(copied.expected, exportRows(t, recovered, "app")))
 		})
 	}
 }

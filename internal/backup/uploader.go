@@ -417,6 +417,11 @@ func (u *Uploader) writeBatches(ctx context.Context, writer int) {
 				if err == nil {
 					err = u.recordUpload(ctx, exported)
 				}
+				if e := exported.export; err == nil && e.endsWithOptionalImage {
+					// Retention removes the changes before the image, whose time proves none to judgeTombstone. Without this one,
+					// the operator decides about another cluster's tombstone.
+					_, _ = e.log.LogEmptyChange(ctx, e.page.Header.Incarnation)
+				}
 				u.finishJob(ctx, exported.job, exported.export.hasMore, err)
 				return nil
 			})

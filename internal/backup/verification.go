@@ -134,10 +134,16 @@ func (g *databaseGroup) listNeededExtents(windowStart int64) (map[databaseKey][]
 		}
 		index := rebuildIndex(slices.Clone(extents[database.key]), database.lastVersion)
 		_, expired := divideIndex(index, countExtentsBeforeWindow(index, windowStart), snapshots)
-		expiredOriginals := newOriginalExtents(expired)
+		expiredOriginals, copyTimes := newOriginalExtents(expired), map[message.Extent]int64{}
+		for _, extent := range extents[database.key] {
+			if key := clearLocation(extent); extent.Object.IsArchive {
+				copyTimes[key] = max(copyTimes[key], extent.Object.Time)
+			}
+		}
 		extents[database.key] = slices.DeleteFunc(extents[database.key], func(extent message.Extent) bool {
 			_, isExpired := expiredOriginals[clearLocation(extent)]
-			return isExpired
+			// The collector copies only objects from before the window.
+			return isExpired || extent.Object.Time < min(windowStart, copyTimes[clearLocation(extent)])
 		})
 	}
 	return extents, err

@@ -13,6 +13,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
+
+	"github.com/baltra/baltradb/internal/kv/message"
 )
 
 func (f *fixture) verifyBackup() VerificationReport {
@@ -153,4 +155,20 @@ func TestBackgroundVerificationBoundsRequestsAndBytes(t *testing.T) {
 			require.InDelta(t, 10, time.Since(startTime).Seconds(), 0.5)
 		}
 	})
+}
+
+func TestVerificationIgnoresTheOriginalOfAnArchivedExtent(t *testing.T) {
+	original := entry{database: databaseKey{name: "app", id: 1}, Extent: message.Extent{IsBase: true, To: 1, FirstVersion: 1, FirstTime: 10, LastTime: 10}}
+	original.Object.Time = 10
+	copied := original
+	copied.Object = message.ObjectID{Time: 30, IsArchive: true}
+	// The record of the original's removal has expired.
+	listed := &inventory{entries: []entry{copied, original}}
+	group, err := (&backupContent{target: latestPosition}).findDatabases(listed.visitInventory, func(string) bool { return true })
+	require.NoError(t, err)
+	for windowStart, expected := range map[int64][]message.Extent{20: {copied.Extent}, 5: {copied.Extent, original.Extent}} {
+		extents, err := group.listNeededExtents(windowStart)
+		require.NoError(t, err)
+		require.Equal(t, expected, extents[original.database], "windowStart=%d", windowStart)
+	}
 }

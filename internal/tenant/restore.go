@@ -19,6 +19,9 @@ const (
 	maxClockSkew = 10 * time.Second
 	// snapshotAttemptCount bounds the snapshots of one request that fall into a gap. The upload of each closes its gap.
 	snapshotAttemptCount = 3
+	// snapshotUploadTimeout bounds a snapshot's requests to the cluster and its wait for uploads. It excludes the check of the
+	// earlier objects, whose number grows with the database.
+	snapshotUploadTimeout = 30 * time.Second
 )
 
 var (
@@ -69,23 +72,30 @@ func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Sn
 	case len(label) > maxLabelLength:
 		return kv.Snapshot{}, fmt.Errorf("%w: label has %d bytes, expected at most %d", ErrInvalidArgument, len(label), maxLabelLength)
 	}
-	if err := s.checkHistory(ctx); err != nil {
+	uploadContext, cancel := context.WithTimeout(ctx, snapshotUploadTimeout)
+	defer cancel()
+	if err := s.checkHistory(uploadContext); err != nil {
 		return kv.Snapshot{}, err
 	}
-	database, err := s.cluster.GetDatabase(ctx, name)
+	database, err := s.cluster.GetDatabase(uploadContext, name)
 	if err != nil {
 		return kv.Snapshot{}, err
 	}
 	// A new or emptied store first needs a base image, which must precede the snapshot.
 	id := database.Header.GetCreationVersion()
-	if err := s.options.History.FlushVersion(ctx, name, id, 1); err != nil {
+	if err := s.options.History.FlushVersion(uploadContext, name, id, 1); err != nil {
 		return kv.Snapshot{}, err
 	}
 	for attempt := 1; ; attempt++ {
-		snapshot, err := s.cluster.CreateSnapshot(ctx, name, kv.Snapshot{CreatedAt: time.Now().UnixMicro(), Label: label})
+		snapshot, err := s.cluster.CreateSnapshot(uploadContext, name, kv.Snapshot{CreatedAt: time.Now().UnixMicro(), Label: label})
 		if err != nil {
 			return kv.Snapshot{}, err
-		} else if err = s.flushSnapshot(ctx, name, id, snapshot); err == nil {
+		}
+		// The change that records a snapshot follows its state.
+		if err = s.options.History.FlushVersion(uploadContext, name, id, snapshot.Version+1); err == nil {
+			err = s.flushSnapshot(ctx, name, id, snapshot)
+		}
+		if err == nil {
 			return snapshot, nil
 		}
 		// If this fails too, an unacknowledged snapshot remains.

@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 var span = keys.MakeIndexSpan(keys.RolePasswordIndexID)
@@ -40,12 +41,18 @@ func ReadCommitted(ctx context.Context, database kv.Database, read kv.Read) (pai
 }
 
 // listCurrent returns the current verifiers of the named database. They stay current while it has schemaVersion.
+// It returns kv.ErrLoadAborted if a concurrent restore replaces the incarnation that it reads.
 func listCurrent(ctx context.Context, cluster kv.Cluster, name string) (_ []kv.Pair, schemaVersion kv.Version, _ error) {
 	database, header, _, err := cluster.OpenDatabase(ctx, name, 0)
 	if err != nil {
 		return nil, 0, err
 	}
 	passwords, err := ReadCommitted(ctx, database, kv.Read{Start: span.Start, End: span.End})
+	if sqlstate.HasCode(err, sqlstate.AdminShutdown) {
+		err = kv.ErrLoadAborted
+	} else if sqlstate.HasCode(err, sqlstate.DatabaseDropped) {
+		err = kv.ErrDatabaseNotFound
+	}
 	return passwords, header.SchemaVersion, err
 }
 

@@ -157,9 +157,22 @@ func (p *checkpointPage) selectExtents(indexPrefix []byte, versions []kv.Version
 		})
 	}
 	err := addExtents(keys.MakePrefixSpan(indexPrefix), false, func(extent message.Extent) bool { return extent.LastTime > p.windowStart })
-	for _, version := range versions {
+	// The last chain has that of every version from its image on. Its extents are read once, however many snapshots share them.
+	slices.Sort(versions)
+	imageVersion := kv.Version(math.MaxUint64)
+	for _, version := range slices.Backward(versions) {
+		if version >= imageVersion {
+			continue
+		}
+		imageVersion = 0
 		span := keys.Span{Start: indexPrefix, End: codec.AppendFixedUint(slices.Clip(indexPrefix), uint64(version)+1)}
-		err = errors.Join(err, addExtents(span, true, func(extent message.Extent) bool { return extent.IsBase && extent.To <= version }))
+		err = errors.Join(err, addExtents(span, true, func(extent message.Extent) bool {
+			isChainStart := extent.IsBase && extent.To <= version
+			if isChainStart {
+				imageVersion = extent.To
+			}
+			return isChainStart
+		}))
 	}
 	slices.SortFunc(extents, func(left, right message.Extent) int {
 		return cmp.Or(cmp.Compare(left.From, right.From), cmp.Compare(left.To, right.To))
