@@ -7,6 +7,6 @@
 **Cause,** as read in the code. `chainBuilder.addExtent` in `internal/backup/chain_builder.go` drops the first extent as later than the target, and keeps the second.
 `chainBuilder.buildChain` then takes the unlinked second one for the proof of a gap.
 
-**Open.** No fix has been tried.
+**Fix.** An unlinked extent proves no gap if the first extent after the target continues the chain.
 
-**Test.** The expected failure test/bugs/backup/clock_skew_fails_timestamp_restore.
+**Tests.** `TestChainEndsBeforeAnExtentThatALateClockHasDated`, test/bugs/backup/clock_skew_fails_timestamp_restore.

@@ -11,12 +11,14 @@
 **Cost.** After a change of the store, or when a store is emptied or found incomplete, a database's commits wait for its image. That lasts for up to 2 minutes, and not while the store is failing.
 A change of settings gets 503 after 30 s of it.
 
-**Limit.** A commit does not wait before its node has read the store's identity, or while that store is unconfirmed. Nor does it wait for a cluster's first store, whose images close gaps.
+**Limit.** A commit does not wait before its node's first round, or on a node that has not received the setting. Nor does it wait for a cluster's first store, whose images close gaps.
 
 **Tests.** `TestCommitIsAcknowledgedAfterTheFirstImageInAnotherStore`, test/bugs/backup/commit_behind_image_of_new_store_is_late.
 
-## Open
+## Before the next round
 
-On a busy machine, test/bugs/backup/commit_behind_image_of_new_store_is_late failed in 1 of 4 runs, and in 1 of 3 on 063643c6. The insert that directly follows `set-store --abandon-former`
-returned at once, and 11 s later `backup restore` exited with 1, because the new store lacked the database. The leader probably had not learned of the change yet; that is not confirmed.
-No fix has been tried. The case is an intermittent expected failure.
+On a busy machine, that case failed in 1 of 4 runs: the insert that directly followed `set-store --abandon-former` returned at once. The leader had the new setting, but compared with the identity of its last round.
+A change during a round, or during the pause after it, did not start the next one either, so that took up to 4 s.
+
+The leader now uses the setting's identity from the moment at which it has that. Until a round has tried it, jobs do not start, and an outage of the former store ends no wait.
+`TestCommitWaitsForItsImageBeforeARoundHasSeenTheNextStore` shows it.

@@ -6,10 +6,14 @@
 
 **Cause,** from the code. The acknowledged backlog waits for the next round, and then goes to the back of `bulkLane`. Each job for which a commit waits goes to its front.
 
-**Tests.** test/bugs/backup/later_uploads_overtake_acknowledged_commit.
+**Fix.** A large upload whose first change is still unacknowledged does not start while the node has an earlier, acknowledged backlog above 64 KiB. It starts the uploads of those instead, and occupies no worker meanwhile.
+Nothing starves: later backlogs never count, an earlier one counts only until it is 10 s old, and no upload is canceled. No format changes.
 
-## Open
+**Rejected.** Ordering `bulkLane` by age does not suffice, because one object takes the extents of all waiting workers, and uploads above 4 MiB share the link.
+The unreleased commit 2724e997 canceled running uploads, which can starve them, and needed two more fields in the usage record.
 
-That argument does not apply, because the node decides the order of its uploads. Ordering `bulkLane` by age does not suffice, because one object takes the extents of all waiting workers,
-and uploads above 4 MiB share the link. The unreleased commit 2724e997 defers held uploads behind acknowledged ones. To hold after a change of the leader, it needed
-two more fields in the usage record, a further lane and writer, and the cancellation of running uploads, which can starve. It has no independent test, and was not taken over.
+**Cost.** A commit that waits for its upload also waits for those earlier uploads, for at most 10 s. These do not wait for their round.
+
+**Limit.** A new leader does not know the size of an inherited backlog, so that defers no upload.
+
+**Tests.** `TestHeldUploadFollowsEarlierAcknowledgedBacklogs`, test/bugs/backup/later_uploads_overtake_acknowledged_commit.

@@ -8,6 +8,6 @@
 read gives `57P01`. Neither `RestoreDatabase` (`internal/tenant/restore.go`) nor `loadState` (`internal/kvclient/load.go`) converts that to `kv.ErrLoadAborted`, as `CloneDatabase` does, and
 `admin.convertError` makes it a 503.
 
-**Open.** No fix has been tried.
+**Fix.** That read, now `rolepassword.listCurrent`, returns `kv.ErrLoadAborted` for a replaced incarnation, and `kv.ErrDatabaseNotFound` for a deleted database. Both precede the commit.
 
-**Test.** The expected failure test/bugs/history/simultaneous_restore_gets_503.
+**Tests.** `TestRestoreLosesToOneThatSwitchesWhileItReadsThePasswords`, test/bugs/history/simultaneous_restore_gets_503.

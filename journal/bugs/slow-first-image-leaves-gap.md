@@ -6,7 +6,15 @@
 
 **Cause,** as read in the code. Only the image that closes a gap follows newer versions (`internal/backup/long_image.go`); a first image reads one version, and is dropped when that expires.
 
-**Open.** The image of an [idle database](slow-first-image-starts-again.md) now follows newer versions. For a written one, no fix has been tried. The segments of a long image are no state before its end, so
-they would leave the same gap. A fix must keep the changes of that time, and the earlier value of each row that they change ahead of the image.
+**Fix.** After its first segment of 2 minutes, every image that continues a chain moves to newer versions. Before each move, it spools the changes of that segment, and reads the earlier value of each key that
+they write or drop ahead of it (`preservedRows`). Later segments use those values, so the image has the state of its first version. An ordinary extent with the spooled changes follows it in the same archive, so no format changes.
+This replaces the renewal of an [idle database's](slow-first-image-starts-again.md) version.
 
-**Test.** The expected failure test/bugs/backup/slow_first_image_leaves_gap.
+**Sibling.** A restore omitted a database whose first image was not uploaded, and exited with 0, unless a checkpoint happened to list it. Each round now records the databases whose creation has been pending for 5 s, with
+the record that a checkpoint has for them, and checkpoints keep them. `backup restore` and `backup verify` name those as failed. A creation of the last 9 s can still be absent, like any commit of that time.
+
+**Cost.** One read for each changed key ahead of the image, and temporary files for those values and the changes. `backup verify` exits with 1 while such an image is being uploaded.
+
+**Limit.** A gap remains if the image starts after its version has expired, if its changes exceed the database's size and 1 GiB, or if their upload at its end takes over 10 minutes.
+
+**Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap.

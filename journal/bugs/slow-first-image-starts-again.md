@@ -9,8 +9,8 @@
 A new leader also assumes that each of its databases has deleted rows, so the version of an idle database expires with the writes of its neighbors. The image then started again, as that of a gap.
 
 **Fix.** A former leader stops its export 20 s after the move, if it had started less than 20 s before. It does so once per cursor, so that repeated moves cannot starve the upload.
-The large image of an idle database logs an empty change every 2 minutes, and continues at that version if no other change precedes it. The chain omits those changes.
+A large image [moves to a newer version](slow-first-image-leaves-gap.md) every 2 minutes.
 
-**Cost.** Up to 40 s of an upload are wasted. A later move still causes two uploads, of which the first to finish counts, and each ends the other's renewals of the version.
+**Cost.** Up to 40 s of an upload are wasted. A later move still causes two uploads, of which the first to finish counts.
 
 **Tests.** `TestFormerLeaderLeavesAYoungExportToItsSuccessorOnce`, `TestFirstImageOfAnIdleCloneOutlastsTheHistoryOfItsVersion`, test/bugs/operations/large_image_never_uploads.

@@ -7,6 +7,8 @@
 **Cause,** as read in the code. `Store.replayChain` in `internal/backup/replay.go` gives each replay 64 MiB of sorted changes and 16 MiB of prefetched extents under
 `admission.NewUnlimitedMeter`, and `tenant.Service` bounds neither the number of replays nor their sum. Only `backup restore` has slots.
 
-**Open.** No fix has been tried.
+**Fix.** A query node runs at most 16 replays at once. One that starts as the Nth sorts 64 MiB / N in memory, so all together sort less than 220 MiB there, and a single one is unchanged.
 
-**Test.** The expected failure test/bugs/backup/snapshot_clones_exceed_query_memory.
+**Cost.** Further clones and restores of past states wait for a slot, also behind large ones.
+
+**Tests.** `TestReaderBoundsItsConcurrentReplays`, test/bugs/backup/snapshot_clones_exceed_query_memory.

@@ -7,6 +7,6 @@
 **Cause,** as read in the code. The manifest log with the removal records expires before the older log with the upload records. `databaseGroup.listNeededExtents` in
 `internal/backup/verification.go` omits only the expired extents, so it keeps both the deleted original and the copy of a needed one.
 
-**Open.** No fix has been tried.
+**Fix.** The verification omits an extent whose object is from before the window, if a later archive has the same extent.
 
-**Test.** The expected failure test/bugs/backup/verify_reports_archived_extent_as_damaged.
+**Tests.** `TestVerificationIgnoresTheOriginalOfAnArchivedExtent`, test/bugs/backup/verify_reports_archived_extent_as_damaged.

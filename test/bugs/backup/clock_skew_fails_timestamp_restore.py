@@ -1,13 +1,9 @@
-"""With 8 s of skew between two storage nodes, `backup restore --timestamp` reports a gap that does not exist, and omits the database.
+"""With 8 s of skew between two storage nodes, `backup restore --timestamp` returns a prefix of the commits.
 
 Promise (docs/guarantees.md: 2; docs/backup.md: Clocks): a wrong clock only "shifts which prefix of the commits a timestamp selects".
-By docs/backup.md, --timestamp restores any earlier time in the restore window.
 
-One leader uploads a commit. The leadership moves to a node whose clock is 8 s late, which uploads the next. For a timestamp between the
-two commits' dates, `db create --source --timestamp` works, but `backup restore` fails that database and exits with 1.
-
-Cause: chainBuilder.addExtent in internal/backup/chain_builder.go drops the first extent as later than the target, and keeps the second.
-chainBuilder.buildChain then takes the unlinked second one for the proof of a gap.
+One leader uploads a commit. The leadership moves to a node whose clock is 8 s late, which uploads the next. The timestamp lies between
+the two commits' dates.
 
 The script offsets that node's CLOCK_REALTIME. CONTROL=1 leaves its clock right.
 """

@@ -1,13 +1,9 @@
-"""A database with thousands of snapshots takes each storage node that leads it far beyond --memory.
+"""The leader of a database with thousands of snapshots stays within --memory.
 
 docs/restore.md allows 10,000 snapshots, each "one small record", and docs/guarantees.md says that a node stays within --memory.
 
-An almost empty database has 9,000 snapshots, and `backup restore` brings it to a new cluster. At the next checkpoint of the manifest, which a
-new leader writes at once, the leader reaches about 2.7 GiB with --memory 1GiB, and so does the next leader. Under a memory limit, each would be
-killed in turn. No restore is needed: a database of 100 MB with 5,000 snapshots took two nodes to 1.4 GiB, but that needs five minutes.
-
-Cause: checkpointPage.selectExtents in internal/storage/concurrency/manifest_checkpoint.go appends the whole chain of each snapshot, back to its
-base image, and removes the duplicates only at the end. N snapshots of one chain need N * N / 2 extents in memory.
+An almost empty database has 9,000 snapshots, and `backup restore` brings it to a new cluster. Its leader restarts, so that the next one
+writes a checkpoint of the manifest, which lists the chain of each snapshot.
 
 CONTROL=1 creates 500 snapshots.
 """

@@ -1,14 +1,10 @@
-"""A drill's tombstone makes `backup restore` refuse a live database that was changed after it, once retention has left only a base image.
+"""`backup restore` returns a database that was changed after a drill's deletion, also once retention has removed those changes.
 
 Promise (docs/backup.md: Deleted databases): if the deleting cluster was not restored from the source, the database "returns if it has
 such changes itself", that is, changes after the deletion.
 
 A drill cluster restores a database and deletes it. The production cluster is later lost and replaced, with --ignore-deletions-in. The
-replacement changes the database, which is then idle for longer than the restore window. The restore from the replacement's backup
-exits with 1 and omits the database, naming the drill cluster.
-
-Cause: storedDatabase.addEntry in internal/backup/stored_database.go derives lastChangeTime only from extents with changes. It stays zero
-when the chain is one base image, so ClusterRestore.judgeTombstone in tombstones.go returns verdictContested.
+replacement changes the database, which is then idle for longer than the restore window. The replacement's backup is restored.
 
 To skip the hours, the script advances the clocks of those processes together, always forward.
 CONTROL=1 skips no time.

@@ -1,10 +1,9 @@
-"""A clone whose first base image takes over 10 minutes has no history for that time, although the store is healthy throughout. Takes 18 minutes.
+"""A clone whose first base image takes over 10 minutes keeps its history of that time. Takes 18 minutes.
 
 A clone of 130 MB on a link of 60 kB/s stands for one of 100 GB at 50 MB/s. It gets one small commit every 5 s. After 16 minutes the link is unlimited. Once the backup has caught up,
-a clone of a time 3 minutes after its creation gets 400.
+a clone of a time 3 minutes after its creation must succeed.
 
 Promise: docs/restore.md: any moment of the restore window; docs/backup.md: only an outage of over 10 minutes leaves a gap.
-Cause: only the image that closes a gap follows newer versions (internal/backup/long_image.go); a first image reads one version, and is dropped when that expires.
 CONTROL=1 clones 5 MB.
 """
 import os

@@ -1,12 +1,8 @@
-"""Concurrent clones of a snapshot take a query node far beyond --memory.
+"""A query node stays within --memory during concurrent clones of a snapshot.
 
 docs/guarantees.md says that a node stays within --memory, and docs/admin-api.md has no limit on concurrent clones or restores.
 
-A database of 1 MB has recently inserted and deleted 60 MB. The operator creates 300 clones of its snapshot at once. The query node, which
-also serves other databases, needs up to three times its --memory of 1 GiB.
-
-Cause: Store.replayChain in internal/backup/replay.go gives each replay 64 MiB of sorted changes and 16 MiB of prefetched extents under
-admission.NewUnlimitedMeter, and tenant.Service bounds neither the number of replays nor their sum. Only `backup restore` has slots.
+A database of 1 MB has recently inserted and deleted 60 MB. The operator creates 300 clones of its snapshot at once.
 
 CONTROL=1 creates the same clones two at a time.
 """

@@ -1,14 +1,10 @@
-"""Every snapshot of a large, steadily written database gets 503, although the store is healthy and the backup is current.
+"""The snapshot of a large, steadily written database succeeds with a distant store.
 
 docs/restore.md: a snapshot "is one small record, whatever the database's size", and gets 503 only without the store.
 
 A database gets one extent every 4 s while it is written, and a new base image only after one extent per 32 KiB of its size. A snapshot sends
-a HEAD request for each extent since that image, 64 at a time, within the admin API's timeout of 30 s. A database of 400 MB thus reaches 12,000
-extents in 13 hours, which fails with a round trip of 200 ms to the store. By the same arithmetic, 4 GB fail with 15 ms after 6 days.
+a HEAD request for each extent since that image. A database of 400 MB reaches 12,000 extents in 13 hours, and the round trip takes 200 ms.
 The script skips those hours: a restore at a time before the creation gets 400, but starts an upload at once.
-
-Cause: Reader.flushState in internal/backup/reader.go passes the whole chain to findMissingExtents for each snapshot, and create-snapshot has
-defaultTimeout. The chain's length has no bound but the database's size (export.go, extentReplayCost).
 
 CONTROL=1 makes the same writes, without an upload after each. Takes about five minutes.
 """

@@ -1,14 +1,10 @@
-"""`backup verify` reports damaged objects and lost history in an intact store, after retention has archived an extent.
+"""`backup verify` reports no damage in an intact store, after retention has archived an extent.
 
 Promise (docs/backup.md: Verify the backup): `damaged` means that a needed object is missing or corrupt, and `history lost from`
 that snapshots and times cannot be restored.
 
 The restore window is reduced from 7 days to 1 hour. The collector copies an idle database's extents to an archive, and deletes their
-objects. 25 hours later, `backup verify` exits with 1, names those objects as damaged, and prints `history lost from` for each idle
-database, although its snapshot still restores.
-
-Cause: the manifest log with the removal records expires before the older log with the upload records. databaseGroup.listNeededExtents in
-internal/backup/verification.go omits only the expired extents, so it keeps both the deleted original and the copy of a needed one.
+objects. 25 hours later, the manifest still has the records of their uploads, but not those of their removal.
 
 To skip the 25 hours, the script advances the clocks of those processes together, always forward.
 CONTROL=1 reduces the window to 48 hours, and skips as much time.

@@ -1,14 +1,9 @@
-"""The loser of two simultaneous restores gets 503 "the outcome is unknown" instead of 409, with no fault.
+"""The loser of two simultaneous restores gets 409.
 
-Two operators restore one database to different snapshots at about the same time. The request that loses has no effect, but its reply is
-503 "the outcome is unknown: terminating connection because the database was restored (SQLSTATE 57P01)". The manual says that after a 503
-"a new snapshot labelled `before restore` shows that the switch has happened". The winner has added such a snapshot, so the loser's client
-concludes that its own state is in place, while the database has the other snapshot's rows.
+Two operators restore one database to different snapshots at about the same time. One may switch the database while the other reads the
+passwords of its roles. After a 503, the winner's snapshot labelled `before restore` would tell the loser that its own state is in place.
 
 Promise: "Of two simultaneous restores of a database, one gets 409 and has no effect" (docs/restore.md: Restoring in place).
-Cause: internal/tenant/role_passwords.go, restoreWithRolePasswords. listRolePasswords opens the current incarnation and then reads it. If
-the other restore switches between the two, the read gives 57P01. Neither RestoreDatabase (internal/tenant/restore.go) nor loadState
-(internal/kvclient/load.go) converts that to kv.ErrLoadAborted, as CloneDatabase does, and admin.convertError makes it a 503.
 CONTROL=1 sends the two restores one after the other.
 """
 import concurrent.futures
