@@ -36,7 +36,7 @@ func TestReaderBoundsItsConcurrentReplays(t *testing.T) {
 	require.NoError(t, err)
 	var stopReplay func()
 	for range maxReplayCount {
-		next, stop := iter.Pull2(iter.Seq2[[]kv.Pair, error](replayed))
+		next, stop := iter.Pull2(replayed)
 		defer stop()
 		_, err, _ := next()
 		require.NoError(t, err)
