@@ -88,9 +88,10 @@ func (p *preservedRows) readKeys(ctx context.Context) error {
 	}
 	slices.SortFunc(p.unreadKeys, bytes.Compare)
 	pairs, err := p.log.ReadKeys(ctx, p.incarnation, p.version, slices.CompactFunc(p.unreadKeys, bytes.Equal))
-	if p.unreadKeys = nil; err != nil {
+	if err != nil {
 		return err
 	}
+	p.unreadKeys = nil
 	return p.addPairs(pairs)
 }
 
@@ -125,7 +126,8 @@ func (p *preservedRows) replaceInState(state kv.State) kv.State {
 				continue
 			}
 			page := keys.Span{Start: unmerged.Start, End: keys.MakeSuccessor(pairs[len(pairs)-1].Key)}
-			if unmerged.Start = page.End; !p.mergePage(page, pairs, yield) {
+			unmerged.Start = page.End
+			if !p.mergePage(page, pairs, yield) {
 				return
 			}
 		}
@@ -139,7 +141,8 @@ func (p *preservedRows) mergePage(span keys.Span, pairs []kv.Pair, yield func([]
 	preservedSize, isAccepting := 0, true
 	err := p.values.Iterate(span, false, func(record recordstore.Record) (bool, error) {
 		index, isReplaced := slices.BinarySearchFunc(pairs, record.GetKey(), func(pair kv.Pair, key []byte) int { return bytes.Compare(pair.Key, key) })
-		if merged, pairs = append(merged, pairs[:index]...), pairs[index:]; isReplaced {
+		merged, pairs = append(merged, pairs[:index]...), pairs[index:]
+		if isReplaced {
 			pairs = pairs[1:]
 		}
 		if len(record.GetValue()) > 0 {
