@@ -25,6 +25,7 @@ The reads of all rows go in one request, and those rows run again. So a batch of
 
 - The whole filter runs, and not only the call, so `CASE` guards and the order of security conditions hold.
 - An effect or a row's own error ends the speculation before it happens. The scan then meets it only if it reaches that row.
+- Each evaluation has a step limit, and a batch a memory limit, [beyond which the scan makes the calls itself](bugs/speculative-calls-are-visible.md).
 - A filter with a subquery is remembered but not batched, because an error would leave the subquery's cached state inconsistent. The same holds for calls outside a scan's filter.
 
 A function's `SET search_path` clause changes the settings version twice per call. Two call sites would have emptied each other's results on every row, so the changes of a call without an effect are subtracted.

@@ -85,6 +85,7 @@ func (m *Meter) takeSteps() int {
 	const maxStepCount = 1 << 40
 	stepCount := min(stepsPerCheck-m.remainingSteps, maxStepCount)
 	m.remainingSteps, m.cpu.stepCount = stepsPerCheck, m.cpu.stepCount+stepCount
+	m.stepAllowance -= stepCount
 	return stepCount
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/prefetch"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 const (
@@ -42,6 +43,9 @@ type Meter struct {
 	ctx       context.Context // Step is called from loops that have no context.
 
 	remainingSteps int
+	// stepAllowance is what remains of the limit of RunWithStepLimit, if hasStepLimit is set.
+	stepAllowance int
+	hasStepLimit  bool
 	// pauseDepth is zero during a run. A stopped meter is paused.
 	pauseDepth int
 	cpu        cpuAccount
@@ -178,8 +182,23 @@ func (m *Meter) StepValue(stepCount, size int) error {
 // CountSteps is Step for code that cannot fail. The next Step does the checks.
 func (m *Meter) CountSteps(stepCount int) { m.remainingSteps -= stepCount }
 
+// RunWithStepLimit calls run, in which Step fails as for a canceled statement after about stepCount steps. It reports whether
+// that limit was exceeded. Calls do not nest.
+func (m *Meter) RunWithStepLimit(stepCount int, run func()) (isExceeded bool) {
+	m.stepAllowance, m.hasStepLimit = stepCount, true
+	defer func() { m.hasStepLimit = false }()
+	run()
+	return m.stepAllowance < 0
+}
+
 func (m *Meter) check() error {
-	announcedTime := time.Duration(m.takeSteps()) * time.Duration(stepCost)
+	stepCount := m.takeSteps()
+	if m.hasStepLimit && m.stepAllowance < 0 {
+		// The announced work does not happen.
+		m.cpu.stepCount -= max(stepCount-stepsPerCheck, 0)
+		return sqlstate.Errorf(sqlstate.QueryCanceled, "the step limit is exceeded")
+	}
+	announcedTime := time.Duration(stepCount) * time.Duration(stepCost)
 	if err := m.getFailure(); err != nil || m.pauseDepth > 0 {
 		return err
 	}

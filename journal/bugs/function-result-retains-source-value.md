@@ -1,13 +1,13 @@
-# A function's result retains the value that it is a substring of
+# A function's result retained the value that it is a substring of
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A STABLE function that returns a short prefix of a stored text takes the query node past its `--memory`. The current row of an idle cursor retains the large value that one
-of its columns is a substring of, outside the memory accounts.
+**How it showed.** A function that returned a short prefix of a large text took the query node past its `--memory`, through its remembered results or the current row of an idle cursor.
 
-**Cause,** as read in the code. A result is charged its own length, and is not cloned, so it retains the whole value. That holds for the results that `callMemo.callFunction` stores
-(`internal/sql/exec/call_memo.go`), and, without a memo, for a cursor's current row (`internal/sql/plpgsql/return.go`).
+**Cause.** A result was charged its own length, but shared the memory of its source, whose charge ended with the call.
 
-**Open.** No fix has been tried.
+**Fix.** `callUserFunction`, `RETURN NEXT`, `RETURN QUERY` and a loop's buffer copy their values.
 
-**Tests.** The expected failures test/bugs/containment/memoized_result_retains_source_value and test/bugs/containment/cursor_row_retains_source_value.
+**Cost.** One copy of each result.
+
+**Tests.** `TestFunctionResultDoesNotRetainItsSource`, containment/memoized_result_retains_source_value and containment/cursor_row_retains_source_value.

@@ -1,12 +1,13 @@
-# A loop's query sees the settings of its body
+# A loop's query saw the settings of its body
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A PL/pgSQL FOR loop silently ends early if its body changes a setting that its query reads.
+**How it showed.** A PL/pgSQL FOR loop silently ended early if its body changed a setting that its query reads.
 
-**Cause,** as read in the code. `bodyParser.parseForHeader` in `internal/sql/plpgsql/control.go` applies PostgreSQL's batches of 10 and 50 rows (`visitBufferedRows`) only to a VOLATILE
-query. It streams a STABLE one, whose `compileInvariant` in `internal/sql/exec/expression.go` reads the setting again after each change.
+**Cause.** Only a volatile query was read in PostgreSQL's batches of 10 and 50 rows. A stable one was streamed, and read the setting again after each change.
 
-**Open.** No fix has been tried.
+**Fix.** Every query with a stable or user-defined call is read in those batches.
 
-**Test.** The expected failure test/bugs/sql/loop_filter_sees_setting_of_body.
+**Cost.** A loop that exits early computes the rest of its batch, as in PostgreSQL. A batch of a stable query also ends at 1 MiB, so that a loop over large rows still fits in the query memory.
+
+**Tests.** `TestSQL/plpgsql/loop_snapshots`, `TestStableLoopOverLargeRowsFitsInTheQueryMemory` and sql/loop_filter_sees_setting_of_body.

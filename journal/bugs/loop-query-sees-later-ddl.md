@@ -1,12 +1,13 @@
-# A loop's catalog query sees the DDL of its body
+# A loop's catalog query saw the DDL of its body
 
 **Found by** an independent tester (a model).
 
-**How it shows.** The catalog query of a PL/pgSQL FOR loop sees the DDL of the loop's body, so a migration skips or repeats objects.
+**How it showed.** The catalog query of a PL/pgSQL FOR loop saw the DDL of the loop's body, so a migration skipped or repeated objects. So did a cursor, and a query whose function runs DDL.
 
-**Cause,** as read in the code. `systemScan.open` in `internal/sql/exec/scan.go` computes its rows from the session's current catalog whenever it is opened, and not from the catalog at the
-start of the statement. `parseForHeader` in `internal/sql/plpgsql/control.go` streams the query between runs of the body.
+**Cause.** `systemScan.open` computed its rows from the session's current catalog whenever it was opened.
 
-**Open.** No fix has been tried.
+**Fix.** It uses the catalog of its statement's start. The queries of a stable function inherit that of their caller, as they do its savepoint. Functions such as `pg_get_viewdef` use the current one, as in PostgreSQL.
 
-**Test.** The expected failure test/bugs/sql/loop_query_sees_later_ddl.
+**Cost.** An open cursor retains the catalog of its start.
+
+**Tests.** `TestSQL/plpgsql/loop_snapshots` and sql/loop_query_sees_later_ddl.

@@ -160,6 +160,27 @@ func TestVolatileWrites(t *testing.T) {
 	}
 }
 
+func TestGeneratedScripts(t *testing.T) {
+	const useCount = 60
+	createDatabases := startFactory(t)
+	for name, generate := range map[string]func(*Generator, int) []Statement{
+		"errors": (*Generator).GenerateCaughtErrors, "domains": (*Generator).GenerateDomainUses, "sets": (*Generator).GenerateSetFilters,
+	} {
+		for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+			t.Run(fmt.Sprint(name, seed), func(t *testing.T) {
+				t.Parallel()
+				c, errorCount := newComparison(t, createDatabases), 0
+				for _, statement := range generate(NewGenerator(seed), useCount) {
+					if c.compare(statement).Code != "" {
+						errorCount++
+					}
+				}
+				require.Less(t, errorCount, useCount/2, "most statements must be valid")
+			})
+		}
+	}
+}
+
 func TestBuiltinCalls(t *testing.T) {
 	c := newComparison(t, startFactory(t))
 	c.compare(Statement{Text: "SET TIME ZONE 'America/New_York'"})

@@ -1,6 +1,7 @@
 package binder
 
 import (
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -25,10 +26,16 @@ func (b *Binder) castToDomains(expr *plan.Expr, target *types.Type) *plan.Expr {
 }
 
 // applyDomainInput precedes an explicit cast of expr to target. PostgreSQL reads an untyped parameter, and the elements of an array
-// literal, with the input function of their domain, which rejects a value that the cast would truncate.
+// literal or of a text, with the input function of their domain, which rejects a value that the cast would truncate.
 func (b *Binder) applyDomainInput(expr *plan.Expr, target *types.Type) *plan.Expr {
 	switch {
-	case !expr.Type.Is(types.Unknown) || !target.IsNamedByDomain():
+	case !target.IsNamedByDomain():
+	case expr.Type.Category == types.CategoryString && target.Typmod != types.NoTypmod && stripOuterDomains(target).IsNamedByDomain():
+		if cast, exists := builtins.FindCast(types.Unknown, target.StripDomain(), builtins.Assignment); exists {
+			b.Volatility = max(b.Volatility, cast.Volatility)
+			return &plan.Expr{Kind: plan.ExprCast, Type: target.StripDomain(), Args: []*plan.Expr{expr}, Cast: cast}
+		}
+	case !expr.Type.Is(types.Unknown):
 	case expr.Kind == plan.ExprCollate:
 		if arg := b.applyDomainInput(expr.Args[0], target); arg != expr.Args[0] {
 			collated := *expr

@@ -66,7 +66,8 @@ func (b *Binder) recordRoutineEffects() {
 	if wrapped.changesSession || wrapped.isStateful || readsTarget || direct.isStateful && len(wrapped.readTableOIDs) > 0 {
 		b.CallsUserFunctions, b.HasStatefulCalls, b.RepeatsStatefulCalls, b.ChangesStableValues = true, true, true, true
 	}
-	b.ChangesStableValues = b.ChangesStableValues || direct.changesSession || b.findRoutineEffects(b.listEarlyTriggerFunctions()).changesSession
+	b.ChangesStableValues = b.ChangesStableValues || direct.changesSession
+	b.CanChangeSettings = b.ChangesStableValues || b.findRoutineEffects(b.listEarlyTriggerFunctions()).changesSession
 }
 
 // listEarlyTriggerFunctions returns the functions of the row triggers of TargetTables that run before the statement's last row.

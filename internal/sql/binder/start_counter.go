@@ -17,10 +17,10 @@ func (b *Binder) addStartDependency(s *scope, query *plan.Query) bool {
 	return owner != nil
 }
 
-// addCommonTableRestarts gives each correlated common table a start dependency under plan.Binding.ChangesStableValues. The
+// addCommonTableRestarts gives each correlated common table a start dependency under plan.Binding.CanChangeSettings. The
 // buffers between the table and its counter need none, because they track the run-time parameters.
 func (b *Binder) addCommonTableRestarts() {
-	if !b.ChangesStableValues {
+	if !b.CanChangeSettings {
 		return
 	}
 	for _, entry := range b.correlatedTables {

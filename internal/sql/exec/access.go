@@ -38,13 +38,16 @@ func (e *execution) authorizeCall(call *builtins.Call) error {
 }
 
 // callUserFunction is Routines.CallFunction after authorizeCall.
-func (e *execution) callUserFunction(call *builtins.Call, args []types.Datum) (types.Datum, error) {
+// The result is a copy, because a substring would retain a value whose charge has ended with the call.
+func (e *execution) callUserFunction(call *builtins.Call, args []types.Datum) (result types.Datum, err error) {
 	if err := e.authorizeCall(call); err != nil {
 		return types.Null, err
 	} else if e.needsStartIdentity(call) {
-		return e.callInlinedFunction(call, args)
+		result, err = e.callInlinedFunction(call, args)
+		return result.Clone(), err
 	}
-	return e.environment.Routines.CallFunction(e.environment, call, args)
+	result, err = e.environment.Routines.CallFunction(e.environment, call, args)
+	return result.Clone(), err
 }
 
 // SwitchToOwner makes the owner of object the current user, who cannot use SET ROLE, until the returned function is called.

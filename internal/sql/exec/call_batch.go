@@ -12,12 +12,19 @@ const (
 	// maxCallBatchRoundCount bounds the requests of a callBatch, and so the dependent reads of a routine that it covers.
 	maxCallBatchRoundCount = 8
 	maxCallBatchSize       = 4 << 20
+	// firstCallBatchReadCount is the number of reads whose results estimate the size of the others.
+	firstCallBatchReadCount = 32
+	// maxSpeculativeStepCount bounds one speculative evaluation of a filter, whose row the query may never reach.
+	maxSpeculativeStepCount = 1 << 15
+	// maxAbandonedRowCount is the number of evaluations beyond that bound after which a callBatch ends.
+	maxAbandonedRowCount = 32
 )
 
 // No routine can catch these errors, which end a speculative call.
 var (
 	errDeferredRead      = errors.New("the speculative call awaits a read")
 	errSpeculativeEffect = errors.New("a speculative call cannot have an effect")
+	errSpeculationLimit  = errors.New("too many speculative calls exceed maxSpeculativeStepCount")
 )
 
 // callBatch fills the callMemos of a scan's filter for many rows in few round trips. It evaluates the filter speculatively
@@ -28,8 +35,9 @@ type callBatch struct {
 	results map[batchedRead]*kv.Result
 	pending []kv.Read
 	// deferredCalls await pending, so rows with the same arguments need not repeat them.
-	deferredCalls map[deferredCall]bool
-	memory        memoryCharge
+	deferredCalls     map[deferredCall]bool
+	abandonedRowCount int
+	memory            memoryCharge
 }
 
 type deferredCall struct {
@@ -82,12 +90,32 @@ func (b *callBatch) read(reads []kv.Read, options kv.ReadOptions) (results []kv.
 	return results, nil
 }
 
-func (b *callBatch) fetchPending() error {
-	results, err := b.memory.execution.read(b.pending, kv.LockNone)
+// fetchPending fetches as many of the pending reads as fit in maxCallBatchSize. readSize is 0, or the largest average size of the
+// results of one earlier request. It is updated.
+func (b *callBatch) fetchPending(readSize *int) error {
+	pending := b.pending
+	b.pending = nil
+	clear(b.deferredCalls)
+	for len(pending) > 0 && b.memory.size < maxCallBatchSize {
+		count, startSize := firstCallBatchReadCount, b.memory.size
+		if *readSize > 0 {
+			count = (maxCallBatchSize-startSize) / *readSize + 1
+		}
+		count = min(count, len(pending))
+		if err := b.fetchReads(pending[:count]); err != nil {
+			return err
+		}
+		pending, *readSize = pending[count:], max(*readSize, (b.memory.size-startSize)/count)
+	}
+	return nil
+}
+
+func (b *callBatch) fetchReads(reads []kv.Read) error {
+	results, err := b.memory.execution.read(reads, kv.LockNone)
 	for index := 0; err == nil && index < len(results); index++ {
 		result := results[index]
 		result.Pairs = slices.Clone(result.Pairs)
-		key, remainder := makeBatchedRead(b.pending[index]), b.pending[index]
+		key, remainder := makeBatchedRead(reads[index]), reads[index]
 		b.results[key] = &result
 		if remainder.Advance(result) && makeBatchedRead(remainder) == key {
 			// The reply was full before this read.
@@ -95,8 +123,6 @@ func (b *callBatch) fetchPending() error {
 		}
 		err = b.memory.grow(memoEntrySize + result.GetMemorySize())
 	}
-	b.pending = nil
-	clear(b.deferredCalls)
 	return err
 }
 
@@ -116,7 +142,7 @@ func (o *scan) batchCalls(end int) (rowCount int, err error) {
 		}
 	}
 	for round := 0; err == nil && len(deferredRows) > 0 && round < maxCallBatchRoundCount && batch.memory.size < maxCallBatchSize; round++ {
-		if err := batch.fetchPending(); err != nil {
+		if err = batch.fetchPending(&o.batchedReadSize); err != nil && !isOutOfMemory(err) {
 			return 0, err
 		}
 		rows := deferredRows
@@ -124,8 +150,8 @@ func (o *scan) batchCalls(end int) (rowCount int, err error) {
 			deferredRows, err = o.speculateFilter(batch, rows[0], deferredRows)
 		}
 	}
-	// The scan raises a row's own error if it reaches that row.
-	if errors.Is(err, errSpeculativeEffect) || IsCatchable(err) {
+	// The scan raises a row's own error, or does its work, if it reaches that row.
+	if errors.Is(err, errSpeculativeEffect) || errors.Is(err, errSpeculationLimit) || isOutOfMemory(err) || IsCatchable(err) {
 		return max(rowCount, maxReadsPerRequest), nil
 	}
 	return rowCount, err
@@ -139,8 +165,13 @@ func (o *scan) speculateFilter(batch *callBatch, row []byte, deferredRows [][]by
 	}
 	environment.callBatch = batch
 	defer func() { environment.callBatch = nil }()
-	_, err := o.applyFilter(&kv.Pair{Value: row})
-	if errors.Is(err, errDeferredRead) {
+	var err error
+	if environment.Meter.RunWithStepLimit(maxSpeculativeStepCount, func() { _, err = o.applyFilter(&kv.Pair{Value: row}) }) {
+		if batch.abandonedRowCount++; batch.abandonedRowCount == maxAbandonedRowCount {
+			return nil, errSpeculationLimit
+		}
+		return deferredRows, nil
+	} else if errors.Is(err, errDeferredRead) {
 		return append(deferredRows, row), nil
 	}
 	return deferredRows, err

@@ -57,6 +57,8 @@ type Environment struct {
 
 	domains domainCache
 	calls   callCounters
+	// caller is nil, or the innermost running execution that can call routines.
+	caller *execution
 	// callBatch is nil unless routines are being called speculatively.
 	callBatch *callBatch
 	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.

@@ -47,10 +47,12 @@ type execution struct {
 	// startRoleOID and startPath were the current user and the search path at attach.
 	startRoleOID catalog.OID
 	startPath    catalog.SearchPath
-	// constantCalls are those that FoldConstantCalls evaluates, inner ones first.
-	constantCalls []*constantCall
-	// isGuarded is set during the compilation of code that a constant condition can skip. It registers no constantCall.
-	isGuarded bool
+	// startCatalog is what the system relations show, whatever DDL runs before their scans open.
+	startCatalog *catalog.Catalog
+	// constantCalls take their results while isFolding is set. constantEvaluators caches the evaluators of constantFolder.
+	constantCalls      map[*plan.Expr]*constantCall
+	constantEvaluators map[*plan.Expr]evaluator
+	isFolding          bool
 	// inlinableFunctions caches isInlinable.
 	inlinableFunctions map[*catalog.Function]bool
 	// savepoint hides the statement's own writes from its reads.
@@ -96,6 +98,7 @@ func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	e.environment, e.context, e.meter = environment, &environment.Context, environment.Meter
 	e.literalLocation, e.literalTime = environment.Location, environment.TransactionTime
 	e.startRoleOID, e.startPath, e.literalPath = environment.Access.RoleOID, environment.SearchPath, environment.SearchPath
+	e.startCatalog = environment.Catalog
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
 	}
@@ -124,7 +127,7 @@ func (e *execution) detach() {
 		closer()
 	}
 	e.release(e.reservedSize)
-	e.environment, e.context, e.meter, e.savepoint = nil, nil, nil, 0
+	e.environment, e.context, e.meter, e.savepoint, e.startCatalog = nil, nil, nil, 0, nil
 	e.startPath, e.literalPath, e.inlinableFunctions = catalog.SearchPath{}, catalog.SearchPath{}, nil
 }
 

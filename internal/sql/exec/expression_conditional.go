@@ -33,7 +33,7 @@ func (e *execution) addSteps(termCount int, evaluate evaluator) evaluator {
 }
 
 func (e *execution) compileLogical(expr *plan.Expr) evaluator {
-	terms, decisive := compileBranches(e, expr, e.compile), expr.Kind == plan.ExprOr
+	terms, decisive := e.compileAll(expr.Args), expr.Kind == plan.ExprOr
 	return e.addSteps(len(terms), func() (types.Datum, error) {
 		result := types.NewBool(!decisive)
 		for _, term := range terms {
@@ -88,7 +88,7 @@ func (e *execution) compileNullIf(expr *plan.Expr) evaluator {
 }
 
 func (e *execution) compileCoalesce(expr *plan.Expr) evaluator {
-	args := compileBranches(e, expr, e.compileOperand)
+	args := e.compileOperands(expr.Args)
 	return e.addSteps(len(args), func() (types.Datum, error) {
 		for i := range args {
 			if value, err := args[i].get(); err != nil || !value.IsNull() {
@@ -120,7 +120,7 @@ func (e *execution) compileGreatest(expr *plan.Expr) evaluator {
 }
 
 func (e *execution) compileCase(expr *plan.Expr) evaluator {
-	args := compileBranches(e, expr, e.compile)
+	args := e.compileAll(expr.Args)
 	var subject evaluator
 	if expr.Column != 0 {
 		subject, args = args[0], args[1:]

@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/explain"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
@@ -106,7 +107,17 @@ func (e *execution) newRowBatcher(input, evaluated plan.Node, columns []plan.Col
 	previousCallCount := e.observingCallCount
 	built := e.build(input)
 	return rowBatcher{input: built, columns: columns, rows: e.newTransientRowBuffer(len(columns)), execution: e, node: evaluated,
-		hasObservingCall: e.observingCallCount > previousCallCount, dependsOnCallOrder: e.binding.DependsOnCallOrder(evaluated)}
+		hasObservingCall:   e.observingCallCount > previousCallCount || e.firesSettingTriggers(input),
+		dependsOnCallOrder: e.binding.DependsOnCallOrder(evaluated)}
+}
+
+// firesSettingTriggers reports whether node is a write whose triggers can change a stable value of its RETURNING list.
+func (e *execution) firesSettingTriggers(node plan.Node) bool {
+	switch node.(type) {
+	case *plan.Insert, *plan.Modify:
+		return e.binding.CanChangeSettings && !e.binding.HasStatefulCalls && e.binding.Volatility != builtins.Immutable
+	}
+	return false
 }
 
 func (b *rowBatcher) open(rowGoal int) error {

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -37,7 +38,7 @@ func (e *execution) newMatchMemo(node plan.Node) *matchMemo {
 	}
 	inner, isScan := node.(*plan.Scan)
 	if !isScan || !inner.IsCorrelated || inner.IsPointLookup() || inner.Filter == nil || inner.Filter.IsVolatile() ||
-		e.binding.DependsOnCallOrder(inner) {
+		e.binding.DependsOnCallOrder(inner) || e.binding.CanChangeSettings && inner.Filter.GetVolatility() != builtins.Immutable {
 		return nil
 	}
 	structure := inner.GetStructure()

@@ -40,7 +40,13 @@ type TriggerRunner interface {
 }
 
 // HideWritesSince makes a cursor, before its first Next, ignore the writes after an earlier savepoint.
-func (c *Cursor) HideWritesSince(savepoint kv.Savepoint) { c.savepoint = savepoint }
+// If that is the savepoint of the calling statement, the system relations also hide the DDL since that statement's start.
+func (c *Cursor) HideWritesSince(savepoint kv.Savepoint) {
+	c.savepoint = savepoint
+	if caller := c.environment.caller; caller != nil && caller.savepoint == savepoint {
+		c.startCatalog = caller.startCatalog
+	}
+}
 
 // CopyStream is the client's side of COPY. Its reader and writer pause the meter while they wait.
 type CopyStream interface {

@@ -88,11 +88,7 @@ type filter struct {
 
 func (e *execution) buildFilter(node *plan.Filter) operator {
 	if node.OneTime {
-		wasGuarded := e.isGuarded
-		e.isGuarded = wasGuarded || canBeConstant(node.Condition)
-		input := e.build(node.Input)
-		e.isGuarded = wasGuarded
-		return &oneTimeFilter{input: input, condition: e.compile(node.Condition)}
+		return &oneTimeFilter{input: e.build(node.Input), condition: e.compile(node.Condition)}
 	}
 	o := &filter{e.build(node.Input), e, e.compile(node.Condition)}
 	if node.IsReordered {

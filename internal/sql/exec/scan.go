@@ -23,6 +23,8 @@ type scan struct {
 	stepsPerRow            int
 	// batchedRowCount is the number of coming rows that batchCalls has covered.
 	batchedRowCount int
+	// batchedReadSize is the argument of callBatch.fetchPending.
+	batchedReadSize int
 	// needsCallBatch is set once a routine in the filter has read for another row.
 	needsCallBatch bool
 	first          firstRead
@@ -54,7 +56,7 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 	}
 	e.addCloser(func() {
 		o.reset()
-		o.reader.fetchedCount = 0
+		o.reader.fetchedCount, o.batchedReadSize = 0, 0
 		// A list that has outgrown its first element has left a copy there.
 		o.first = firstRead{}
 	})
@@ -262,6 +264,9 @@ func (o *systemScan) open(int) error {
 		return err
 	}
 	environment := o.execution.environment
+	currentCatalog := environment.Catalog
+	environment.Catalog = o.execution.startCatalog
+	defer func() { environment.Catalog = currentCatalog }()
 	if o.rows, err = environment.SystemTables.ScanSystemTable(environment, o.node.Table, equalities); err != nil {
 		return err
 	}

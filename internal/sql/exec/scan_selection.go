@@ -28,6 +28,10 @@ type selectionBuilder struct {
 	bound     testAppender
 	selection kv.Selection
 	isBuilt   bool
+	// testsStableValues is unset if a result can be used after such a value has changed.
+	testsStableValues bool
+	// settingsVersion is that of selection.
+	settingsVersion uint64
 }
 
 // testAppender appends alternative tests, of which each row that satisfies a condition passes one. It returns false if
@@ -39,7 +43,7 @@ func (e *execution) newSelectionBuilder(node *plan.Scan) *selectionBuilder {
 	if node.Lock.Strength != plan.LockNone {
 		return nil
 	}
-	b := e.compileSelection(node, nil)
+	b := e.compileSelection(node, nil, node.IsCorrelated)
 	b.selection.IsPacked, b.selection.IsProjected = node.KeyColumn == 0 && node.ValueColumn == 0, e.binding.LocksRows && node.ValueColumn == 0
 	if !b.selection.IsPacked && !b.selection.IsProjected && len(b.clauses) == 0 {
 		return nil
@@ -54,14 +58,16 @@ func (e *execution) newKeyedSelectionBuilder(node *plan.Scan, hasIndexColumns bo
 	if hasIndexColumns {
 		index = node.Table.GetIndex(node.Index.OID)
 	}
-	b := e.compileSelection(node, index)
+	b := e.compileSelection(node, index, true)
 	b.selection.IsPacked, b.projection.HasKey = true, true
 	return b
 }
 
-// compileSelection keeps the columns that the scan reads, and those of index unless that is nil.
-func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index) *selectionBuilder {
+// compileSelection keeps the columns that the scan reads, and those of index unless that is nil. isShared is set if one result
+// can serve later starts of the scan.
+func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index, isShared bool) *selectionBuilder {
 	b := &selectionBuilder{execution: e, node: node, selection: kv.Selection{RowSpan: keys.MakeIndexSpan(node.Table.Primary.ID)}}
+	b.testsStableValues = !e.binding.ChangesStableValues && (!isShared || !e.binding.CanChangeSettings)
 	if node.KeyLayout != nil {
 		b.projection.Layout, b.selection.RowSpan = *node.KeyLayout, keys.Span{}
 	}
@@ -94,11 +100,13 @@ func (b *selectionBuilder) setBound(key plan.SortKey, value types.Datum) {
 	}
 }
 
-// getSelection returns the selection of the current execution.
+// getSelection returns the selection of the current execution, under the settings that its triggers have made so far.
 func (b *selectionBuilder) getSelection() *kv.Selection {
-	if b.isBuilt {
+	e := b.execution
+	if b.isBuilt && (!e.binding.CanChangeSettings || b.settingsVersion == e.environment.SettingsVersion) {
 		return &b.selection
 	}
+	b.settingsVersion = e.environment.SettingsVersion
 	var tests []fields.Test
 	for _, appendClause := range append(slices.Clip(b.clauses), b.bound) {
 		if appendClause == nil {
@@ -222,7 +230,7 @@ func (b *selectionBuilder) compileFixedTest(expr *plan.Expr, passing fields.Outc
 // compileOperand returns the appender that passes the value of expr to appendTests, or nil unless expr has one value
 // per execution. If that value is an error, the scan's filter reports it.
 func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fields.Test, types.Datum) ([]fields.Test, bool)) testAppender {
-	if !expr.IsRepeatable() || b.execution.binding.ChangesStableValues && expr.GetVolatility() != builtins.Immutable {
+	if !expr.IsRepeatable() || !b.testsStableValues && expr.GetVolatility() != builtins.Immutable {
 		return nil
 	}
 	operand := b.execution.compileOperand(expr)

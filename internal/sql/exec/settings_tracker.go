@@ -21,7 +21,7 @@ type settingsTracker struct {
 // newSettingsTracker returns nil unless the statement can change the rows of node by a run-time parameter. It also returns nil
 // for a volatile node, whose effects must not be repeated.
 func (e *execution) newSettingsTracker(node plan.Node) *settingsTracker {
-	if !e.binding.ChangesStableValues || plan.GetPlanVolatility(node) != builtins.Stable {
+	if !e.binding.CanChangeSettings || plan.GetPlanVolatility(node) != builtins.Stable {
 		return nil
 	}
 	tracker := &settingsTracker{execution: e}

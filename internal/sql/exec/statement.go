@@ -160,6 +160,9 @@ func (c *Cursor) Next() ([]types.Datum, error) {
 	if triggers := c.environment.Triggers; triggers != nil && (c.statement.CallsUserFunctions || c.statement.ModifiesData) {
 		// STABLE functions and triggers see neither the statement's writes nor those of its VOLATILE functions.
 		defer triggers.SwapStableSavepoint(triggers.SwapStableSavepoint(c.savepoint))
+		environment, caller := c.environment, c.environment.caller
+		environment.caller = &c.execution
+		defer func() { environment.caller = caller }()
 	}
 	c.isRunning = true
 	row, err := c.produceRow()

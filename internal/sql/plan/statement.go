@@ -112,6 +112,9 @@ type Binding struct {
 	// ChangesStableValues extends HasStatefulCalls to stable expressions. It is set if a call can change a run-time parameter or
 	// the catalog, or if a stable function or a domain's check reaches a stateful call.
 	ChangesStableValues bool
+	// CanChangeSettings is ChangesStableValues, or a row trigger of TargetTables that may change a run-time parameter. It
+	// invalidates buffered results, but leaves the filter of a write to storage, where it narrows the locks.
+	CanChangeSettings bool
 	// HasPolicies is set if row-level security applies to one of Tables.
 	HasPolicies bool
 	// CanWrite is set if Query.CanWrite is at any level.

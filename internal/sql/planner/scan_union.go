@@ -82,7 +82,8 @@ func (p *planner) planOptionalFilter(source *plan.Source, filter *plan.Expr, res
 		return path{}
 	}
 	isDisabled := plan.NewBoolean(plan.ExprOr, switches...)
-	if p.ChangesStableValues && isDisabled.GetVolatility() != builtins.Immutable {
+	// If a trigger changes isDisabled, both plans can yield a row, which only the target of a write tolerates.
+	if (p.ChangesStableValues || p.CanChangeSettings && source.KeyColumn == 0) && isDisabled.GetVolatility() != builtins.Immutable {
 		return path{}
 	}
 	narrowed := rest

@@ -212,7 +212,7 @@ func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
 			f.runtime.writingLoopDepth++
 			defer func() { f.runtime.writingLoopDepth-- }()
 		}
-		if !planned.ModifiesData && (planned.Volatility == builtins.Volatile || f.canEndTransaction()) {
+		if !planned.ModifiesData && (planned.Volatility == builtins.Volatile || f.canEndTransaction() || planned.CallsSessionFunctions() && f.prefetchesLoopRows()) {
 			err = f.visitBufferedRows(planned, parameters, visit)
 		} else {
 			// The body can assign to the variables that the query reads.

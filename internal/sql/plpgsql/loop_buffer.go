@@ -11,8 +11,15 @@ import (
 )
 
 // Where the transaction cannot end, PostgreSQL reads the rows of a FOR loop in batches of these sizes. They decide which
-// writes of the body a volatile function or a locking clause sees.
+// writes of the body a volatile function or a locking clause sees, and which of its settings a stable function does.
 const firstLoopBatchSize, laterLoopBatchSize = 10, 50
+
+// maxStableBatchSize ends the batch of a query that is not volatile, so that a loop over large rows fits in the query memory.
+const maxStableBatchSize = 1 << 20
+
+func (f *frame) prefetchesLoopRows() bool {
+	return f.runtime.atomicDepth > 0 || f.runtime.host.IsInBlock()
+}
 
 // loopBuffer holds the rows that a FOR loop has read and not yet visited.
 type loopBuffer struct {
@@ -22,9 +29,9 @@ type loopBuffer struct {
 	chargedSize int
 }
 
-// readRows appends up to rowCount rows.
-func (b *loopBuffer) readRows(rowCount int) error {
-	for ; rowCount > 0 && b.cursor != nil; rowCount-- {
+// readRows appends up to rowCount rows, until the buffer has maxSize bytes.
+func (b *loopBuffer) readRows(rowCount, maxSize int) error {
+	for ; rowCount > 0 && b.cursor != nil && b.chargedSize < maxSize; rowCount-- {
 		row, err := b.cursor.Next()
 		if row == nil || err != nil {
 			b.closeCursor()
@@ -34,7 +41,7 @@ func (b *loopBuffer) readRows(rowCount int) error {
 		if err := b.meter.Grow(rowSize); err != nil {
 			return err
 		}
-		b.rows, b.chargedSize = append(b.rows, slices.Clone(row)), b.chargedSize+rowSize
+		b.rows, b.chargedSize = append(b.rows, types.CloneValues(row)), b.chargedSize+rowSize
 	}
 	return nil
 }
@@ -54,11 +61,14 @@ func (b *loopBuffer) closeCursor() {
 // visitBufferedRows is runQuery for a query that modifies no data, and a visit that may end the transaction.
 func (f *frame) visitBufferedRows(planned *query, parameters []types.Datum, visit func(row []types.Datum) (bool, error)) error {
 	r, meter := f.runtime, f.environment.Meter
-	batchSize, laterBatchSize := 1, 1
-	if planned.Volatility != builtins.Volatile {
-		batchSize = math.MaxInt
-	} else if r.atomicDepth > 0 || r.host.IsInBlock() {
+	batchSize, laterBatchSize, maxSize := 1, 1, math.MaxInt
+	if f.prefetchesLoopRows() {
 		batchSize, laterBatchSize = firstLoopBatchSize, laterLoopBatchSize
+	}
+	if planned.Volatility != builtins.Volatile && f.canEndTransaction() {
+		batchSize = math.MaxInt
+	} else if planned.Volatility != builtins.Volatile {
+		maxSize = maxStableBatchSize
 	}
 	instanceSize := f.getInstanceSize(planned)
 	if err := meter.Grow(instanceSize); err != nil {
@@ -78,7 +88,7 @@ func (f *frame) visitBufferedRows(planned *query, parameters []types.Datum, visi
 	}()
 	for ; buffer.cursor != nil; batchSize = laterBatchSize {
 		buffer.releaseRows()
-		if err := buffer.readRows(batchSize); err != nil {
+		if err := buffer.readRows(batchSize, maxSize); err != nil {
 			return err
 		}
 		// The end of a transaction appends rows.

@@ -162,8 +162,9 @@ func (p *bodyParser) parseSetReturn() action {
 	}
 }
 
+// addResult stores a copy of value, because a substring would retain its uncharged source.
 func (f *frame) addResult(value types.Datum) error {
-	f.resultSet = append(f.resultSet, value)
+	f.resultSet = append(f.resultSet, value.Clone())
 	return f.charge(value.GetMemorySize())
 }
 

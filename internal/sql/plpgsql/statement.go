@@ -76,7 +76,7 @@ func (p *bodyParser) parseTransactionEnd(isCommit bool) action {
 			return jump{}, sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, "cannot perform transaction commands inside a cursor loop that is not read-only")
 		}
 		for _, loop := range f.runtime.bufferedLoops {
-			if err := loop.readRows(math.MaxInt); err != nil {
+			if err := loop.readRows(math.MaxInt, math.MaxInt); err != nil {
 				return jump{}, err
 			}
 		}

@@ -227,6 +227,9 @@ func (p *Portal) Persist() (err error) {
 		if err = p.checkRewind(); err == nil {
 			err = p.prepareMove(0)
 		}
+		if err == nil && p.IsHoldable && !p.IsNoScroll && scroll.needsSpareSource() {
+			err = p.confirmStoredRows()
+		}
 		if err == nil {
 			err = p.continueUnderNewIdentity(math.MaxInt64)
 		}

@@ -16,6 +16,8 @@ type spareSource struct {
 	environment *exec.Environment
 	// requiredHash is set if the query reads system relations, which must not show later schema changes.
 	requiredHash *catalog.Hash
+	// isCheckOnly is set once PostgreSQL may have kept a part of the results. The execution can then only confirm the stored rows.
+	isCheckOnly bool
 }
 
 // KeepSpareSource follows Materialize or MaterializeLazily, and takes over second, a new execution of p.Compiled.
@@ -36,16 +38,19 @@ func (c *scrollState) discardSpareSource() {
 
 // applyRetention follows a move at which PostgreSQL has run the query. The results that it keeps are not computed again.
 func (c *scrollState) applyRetention() {
-	if c.retention != exec.RetainsNothing {
-		c.discardSpareSource()
-	}
 	if c.retention == exec.RetainsAll {
+		c.discardSpareSource()
 		c.environment, c.hasSessionChanged = nil, nil
+	} else if c.retention == exec.RetainsUnknownPart && c.spareSource != nil {
+		c.spareSource.isCheckOnly = true
 	}
 }
 
 // canRestart reports whether the stored rows are outdated, and spareSource can replace them.
-func (c *scrollState) canRestart() bool {
+func (c *scrollState) canRestart() bool { return c.needsSpareSource() && !c.spareSource.isCheckOnly }
+
+// needsSpareSource reports whether the stored rows are outdated, and spareSource can compute them again.
+func (c *scrollState) needsSpareSource() bool {
 	spare := c.spareSource
 	if spare == nil || spare.requiredHash != nil && *spare.requiredHash != spare.environment.Catalog.GetHash() {
 		return false
@@ -73,19 +78,54 @@ func (c *scrollState) restartUnderNewIdentity() {
 // it has reached. An error leaves the portal failed.
 func (p *Portal) continueUnderNewIdentity(position int64) error {
 	scroll := &p.scroll
-	if !scroll.canRestart() || !scroll.isSessionOutdated(position) && (position <= 0 || position > scroll.outdatedRowCount) {
+	if !scroll.needsSpareSource() || !scroll.isSessionOutdated(position) && (position <= 0 || position > scroll.outdatedRowCount) {
 		return nil
+	} else if scroll.spareSource.isCheckOnly {
+		return p.confirmStoredRows()
 	}
 	reachedRows, previousPosition := scroll.rows[:scroll.reachedRowCount], scroll.position
 	scroll.restartUnderNewIdentity()
 	if err := p.computeRows(max(int64(len(reachedRows)), previousPosition)); err != nil {
 		return err
 	}
-	if !slices.EqualFunc(reachedRows, scroll.rows, func(a, b []types.Datum) bool { return slices.EqualFunc(a, b, types.AreIdentical) }) {
+	if !slices.EqualFunc(reachedRows, scroll.rows, areRowsIdentical) {
 		p.HasFailed = true
 		return errRepeatedFetch
 	}
 	scroll.position, scroll.reachedRowCount = previousPosition, int64(len(reachedRows))
+	return nil
+}
+
+func areRowsIdentical(a, b []types.Datum) bool { return slices.EqualFunc(a, b, types.AreIdentical) }
+
+// confirmStoredRows uses up spareSource. If that repeats the stored rows, they are current whichever part PostgreSQL has kept.
+// Otherwise they stay outdated. An error leaves the portal failed.
+func (p *Portal) confirmStoredRows() error {
+	scroll, spare := &p.scroll, p.scroll.spareSource
+	defer scroll.discardSpareSource()
+	environment, expectedRows := spare.environment, scroll.rows
+	// Casts and date functions read the time zone without its name.
+	reads, enclosingReads := exec.SessionReads{&environment.Location: func() any { return environment.Location.String() }}, environment.SessionReads
+	environment.SessionReads = reads
+	defer func() { environment.SessionReads = enclosingReads }()
+	environment.RecordIdentityRead()
+	if scroll.source == nil {
+		expectedRows = append(slices.Clip(expectedRows), nil)
+	}
+	for _, expected := range expectedRows {
+		row, err := spare.NextRow()
+		if err != nil && !exec.IsCatchable(err) {
+			p.HasFailed = true
+			return err
+		} else if err != nil || (row == nil) != (expected == nil) || !areRowsIdentical(row, expected) {
+			return nil
+		}
+	}
+	scroll.outdatedRowCount = 0
+	if differsFromFirst := scroll.hasSessionChanged; differsFromFirst != nil {
+		differsFromSecond := reads.Watch()
+		scroll.hasSessionChanged = func() bool { return differsFromFirst() && differsFromSecond() }
+	}
 	return nil
 }
 

@@ -1,14 +1,7 @@
-"""A filter that calls a STABLE function fails with 53200, although each call needs a few kB.
+"""A filter whose STABLE function needs a few kB per call fits in the query memory (docs/sql.md, Limits).
 
-A row security policy asks a STABLE function whether the user owns a comment's document. The 800 documents have bodies of 100 kB,
-which the function does not select. `SELECT count(*) FROM comment` then gets "out of memory" on a query node of 512 MiB, where a database
-may use 64 MiB. So does a filter whose function counts up to 1,000 rows of a table of 5,000 integers, which has 45 kB in all.
+One function reads a column of 800 documents with bodies of 100 kB, and another counts up to 1,000 rows. A database may use 64 MiB.
 The control declares the functions VOLATILE.
-
-Promise: docs/sql.md "Limits": results stream within the query memory.
-Cause: scan.batchCalls (internal/sql/exec/call_batch.go) collects up to 1,024 speculative reads, and callBatch.read drops their Selection.
-callBatch.fetchPending fetches all of them before it compares with maxCallBatchSize, and batchCalls returns the 53200 of that
-optional prefetch as the statement's error, instead of falling back to one call at a time.
 """
 import psycopg
 

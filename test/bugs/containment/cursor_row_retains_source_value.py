@@ -1,13 +1,7 @@
-"""The current row of an idle cursor retains the large value that one of its columns is a substring of, outside the memory accounts.
+"""The current row of an idle cursor does not retain the large value that a function has cut it from (docs/architecture.md, Admission).
 
-A VOLATILE function builds a report of 8 MB and returns its first line. 120 connections each open a cursor over it, and fetch one row.
-Each cursor is charged for the line, and retains the report, so a 512 MiB query node passes its --memory while they idle.
-The control returns the MD5 hash of the line, which is a new value. Any statement may be refused.
-
-Promise: docs/architecture.md "Admission": a query's largest intermediate value, and what a session keeps, are charged.
-Cause: execution.chargeResult (internal/sql/exec/expression.go) charges the length of a function's result, and the routine's own charge
-for the source ends when it returns (internal/sql/plpgsql/return.go does not clone the result). No memo is involved, so a fix of
-memoized_result_retains_source_value in call_memo.go does not cover this.
+A VOLATILE function builds a report of 8 MB and returns its first line. 120 connections each fetch one row, and the query node stays
+within its --memory. Any statement may be refused. The control returns the MD5 hash of the line, which is a new value.
 """
 import collections
 

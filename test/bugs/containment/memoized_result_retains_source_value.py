@@ -1,14 +1,7 @@
-"""A STABLE function that returns a short prefix of a stored text takes the query node past its --memory.
+"""The remembered results of a STABLE function do not retain the texts that they are prefixes of (docs/architecture.md, Admission).
 
-The table has 200 documents of 200 kB, and `get_title(n)` returns the first line of one. 60 connections each open a cursor over
-`get_title`, and fetch 100 rows. Each remembered result is charged about 100 bytes, and retains the 200 kB row that
-it is a substring of. A 512 MiB query node passes 1 GiB while those connections are idle, and a neighbor's small aggregate
-can then get 53000. Without a cursor, one `SELECT count(get_title(n))` over 3,000 arguments fails with 53200.
-The control declares the function VOLATILE.
-
-Promise: docs/sql.md "Limits"; docs/architecture.md "Admission": every buffer of a query is charged to its account.
-Cause: callMemo.callFunction (internal/sql/exec/call_memo.go) stores the result without Datum.Clone, and charges GetMemorySize,
-which is the length of the substring. The watchdog ends only a statement during which the unaccounted heap has grown.
+`get_title(n)` returns the first line of a document of 200 kB. 60 connections each fetch 100 titles from a cursor. The query node
+stays within its --memory and serves a neighbor, and one statement with 3,000 calls succeeds. The control declares the function VOLATILE.
 """
 import collections
 

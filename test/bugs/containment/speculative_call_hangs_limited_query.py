@@ -1,12 +1,7 @@
-"""A query with LIMIT never ends, because its filter's STABLE function is called for a row that the LIMIT excludes.
+"""A query with LIMIT ends although its filter's STABLE function would loop for a row that the LIMIT excludes (docs/queries.md).
 
-`get_root(id)` follows parent_id upward. Category 20 is its own parent, so the call for it loops. `... WHERE get_root(id) = 1
-ORDER BY id LIMIT 19` needs only categories 1 to 19, and PostgreSQL 17 returns them in milliseconds. Here it runs
-until statement_timeout, or without one until it has spent the database's burst. The control declares the function VOLATILE.
-
-Promise: docs/queries.md: queries have PostgreSQL 17's results.
-Cause: scan.batchCalls (internal/sql/exec/call_batch.go) evaluates the filter speculatively for all fetched rows, which can be more than
-the LIMIT consumes. A speculative call has no bound on its work, and its uncatchable errors end the statement.
+`get_root(id)` follows parent_id upward. Category 20 is its own parent, and the query needs only categories 1 to 19.
+The control declares the function VOLATILE.
 """
 import psycopg
 

@@ -1,12 +1,7 @@
-"""A PL/pgSQL FOR loop silently ends early if its body changes a setting that its query reads.
+"""A PL/pgSQL FOR loop in a function reads its first 10 rows before its body changes a setting of its query (docs/writes.md).
 
 A function loops over the sub-accounts of current_setting('app.account_id'), and sets that variable to each while it bills it.
-baltradb bills one of three, and PostgreSQL 17 all three: in a function it fetches the first 10 rows before the body runs, under any plan.
-
-Promise: docs/writes.md lists PL/pgSQL loops over queries, and no such difference.
-Cause: internal/sql/plpgsql/control.go, bodyParser.parseForHeader applies PostgreSQL's batches of 10 and 50 rows (visitBufferedRows) only to
-a VOLATILE query. It streams a STABLE one, whose compileInvariant in internal/sql/exec/expression.go reads the setting again after each change.
-CONTROL=1 sets another variable in the body.
+It bills all three, as in PostgreSQL 17. CONTROL=1 sets another variable in the body.
 """
 from cluster import IS_CONTROL, Cluster, run_case
 

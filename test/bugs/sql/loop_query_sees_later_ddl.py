@@ -1,13 +1,7 @@
-"""The catalog query of a PL/pgSQL FOR loop sees the DDL of the loop's body, so a migration skips or repeats objects.
+"""The catalog query of a PL/pgSQL FOR loop does not see the DDL of the loop's body (docs/schema.md, System catalogs).
 
-A DO block converts each timestamp column of the tables that lack the marker column "migrated_at", and adds that marker.
-PostgreSQL 17 reads the catalogs at the query's snapshot, and converts all three columns. baltradb converts only the first
-column of each table, and commits. A loop over "tables UNION ALL views" that creates one view for each also visits its own new views.
-
-Promise: docs/schema.md, System catalogs; docs/writes.md: PL/pgSQL loops and DDL.
-Cause: internal/sql/exec/scan.go, systemScan.open computes its rows from the session's current catalog whenever it is opened, and
-not from the catalog at the start of the statement. parseForHeader in internal/sql/plpgsql/control.go streams the query between runs of the body.
-CONTROL=1 sorts the rows, which reads all of them before the first run of the body.
+One DO block converts each timestamp column of the tables that lack a marker column, and adds that marker. Another creates a view
+for each table and view. CONTROL=1 sorts the rows, which reads all of them before the first run of the body.
 """
 import psycopg
 

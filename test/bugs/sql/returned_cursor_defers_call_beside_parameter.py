@@ -1,9 +1,6 @@
 """A cursor that a routine opens evaluates an immutable call of constants at OPEN, as PostgreSQL does (docs/writes.md).
 
-With an optional filter (`$1 IS NULL OR ...`) beside it, the call runs at FETCH, under the search_path of the fetching session. The cursor
-then silently returns the row of another schema's helper. PostgreSQL 17 and 063643c6 return row 1.
-
-Cause: compileBranches sets isGuarded after each operand that can be constant, whatever its value, so registerConstantCall skips the call.
+That also holds beside an optional filter (`$1 IS NULL OR ...`). At FETCH, the call would find another schema's helper.
 
 CONTROL=1 has a plain filter.
 """

@@ -1,8 +1,7 @@
-"""After a change of the search_path, a cursor without volatile calls computes its rows again (docs/sql.md).
+"""After a change of the search_path, a started cursor whose rows stay the same continues (docs/sql.md).
 
 A held cursor scans one table in primary key order and calls a STABLE function that names no object. After one FETCH and a
-SET search_path, COMMIT gives 0A000 and the block's INSERT is rolled back. PostgreSQL 17 and 063643c6 commit.
-SET ROLE, a SCROLL cursor's FETCH and a join give the same error. CONTROL=1 omits ORDER BY.
+SET search_path, COMMIT succeeds, as in PostgreSQL 17. CONTROL=1 omits ORDER BY.
 """
 import psycopg
 

@@ -1,10 +1,6 @@
 """A block's write does not delay the writer of a row that its filter rejects (docs/transactions.md, Locks).
 
-The table has a BEFORE UPDATE row trigger whose function has an EXECUTE. A DELETE, which never fires it, or an UPDATE with a stable
-filter then locks every row, and the update of an unrelated row gets 55P03. PostgreSQL 17 and 063643c6 let it pass.
-
-Cause: listEarlyTriggerFunctions sets ChangesStableValues for any EXECUTE, whatever the trigger's event. That disables the scan's
-selection for stable operands (compileOperand) and planOptionalFilter.
+That also holds for a stable filter on a table whose BEFORE UPDATE row trigger has an EXECUTE.
 
 CONTROL=1 has PERFORM in place of EXECUTE.
 """
