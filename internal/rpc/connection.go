@@ -68,8 +68,9 @@ type connection struct {
 	loopRoundTrip atomic.Int64
 	// unansweredCount is the number of received calls without a reply.
 	unansweredCount atomic.Int32
-	// gapStartTime belongs to the reader.
+	// gapStartTime and progressTime, which is that of the last reply of readPayload, belong to the reader.
 	gapStartTime time.Duration
+	progressTime time.Time
 
 	mutex sync.Mutex
 	// socket is nil until the handshake has succeeded.
@@ -184,7 +185,7 @@ func (c *connection) readFrames(reader *bufio.Reader) error {
 			return err
 		}
 		payload := make([]byte, header.size)
-		if _, err := io.ReadFull(reader, payload); err != nil {
+		if err := c.readPayload(reader, header, payload); err != nil {
 			return err
 		}
 		if header.kind == frameFragment {
@@ -199,6 +200,24 @@ func (c *connection) readFrames(reader *bufio.Reader) error {
 			return err
 		}
 	}
+}
+
+// readPayload keeps the sender of large one-way messages from timing out, because its ping waits behind them on a slow link. It does so
+// with replies to no call, which count as an answer and are otherwise ignored.
+func (c *connection) readPayload(reader io.Reader, header frameHeader, payload []byte) error {
+	for ; header.kind == frameMessage && len(payload) > fragmentSize; payload = payload[fragmentSize:] {
+		if _, err := io.ReadFull(reader, payload[:fragmentSize]); err != nil {
+			return err
+		}
+		if time.Since(c.progressTime) >= c.endpoint.config.PingTimeout/ticksPerTimeout {
+			c.progressTime = time.Now()
+			if err := c.writeFrame(frameHeader{kind: frameReply}, nil, false); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := io.ReadFull(reader, payload)
+	return err
 }
 
 func (c *connection) dispatchFrame(header frameHeader, payload []byte) error {

@@ -146,6 +146,15 @@ func TestPingsKeepSlowCallAlive(t *testing.T) {
 	require.NoError(t, err)
 }
 
+func TestReceiverReportsProgressOfALargeMessage(t *testing.T) {
+	server := startEndpoint(t, Config{})
+	accepted, message := newConnection(server, nil), frameHeader{kind: frameMessage, size: 3 * fragmentSize}
+	incomplete := bytes.NewReader(make([]byte, 2*fragmentSize))
+	require.Error(t, accepted.readPayload(incomplete, message, make([]byte, message.size)))
+	require.Equal(t, appendFrame(nil, frameHeader{kind: frameReply}), accepted.writer.queued, "one reply per interval")
+	require.NoError(t, newConnection(server, nil).dispatchFrame(frameHeader{kind: frameReply}, nil))
+}
+
 func TestCanceledCallLeavesConnectionUsable(t *testing.T) {
 	server, target := startEchoServer(t, Config{})
 	ctx, cancel := context.WithCancel(t.Context())

@@ -2,12 +2,16 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** When all three disks take 0.7 s per sync, healthy leaders resign, and ranges have none for over 10 s. Reads get `57P03`, and writes `40003`.
+**How it showed.** When all three disks took 0.7 s per sync, healthy leaders resigned, and ranges had none for over 10 s. Reads got `57P03`, and writes `40003`.
 
-**Cause,** as read in the code. A log write queues behind the syncs of the checkpoint, and so at times exceeds 1.5 s. `Store.isRequiredVoter` in `internal/storage/replica/tick.go` then takes
-a node that leads any range out of service, because its peers are live, although they are as slow. It then drops votes too. An election needs several syncs in a row, during which the next
-node drops out.
+| Cause | Fix |
+| --- | --- |
+| A log write queues behind the checkpoint's syncs, and so at times exceeded 1.5 s. A leader then went out of service, although its peers were as slow. | A peer counts as an alternative only once the stall has lasted 1.5 s plus four of that peer's writes, which an election takes. |
+| A transfer gave up after 0.5 s, while its target was still syncing its term. The leader appended more, so the target deposed it and then lost the election. | After the target has been told to campaign, the leader also waits for two of its writes. |
+| Placement kept balancing leaderships, because it counts no node as degraded when most are slow. | A node with a slow log balances none. |
 
-**Open.** No fix has been tried.
+The first fix alone left the errors in place.
 
-**Test.** The expected failure test/bugs/replication/equally_slow_disks_lose_leaders.
+**Cost.** Among slow disks, a hung leader is replaced after up to 5 s in place of 1.5 s, a transfer holds commands for up to 3.5 s, and the leaderships stay where they are.
+
+**Tests.** `TestLeaderServesThroughAStallAmongSlowDisks`, `TestTransferOfABusyRangeWaitsForASlowTarget`, `TestNodeWithASlowLogBalancesNoLeadership`; test/bugs/replication/equally_slow_disks_lose_leaders.

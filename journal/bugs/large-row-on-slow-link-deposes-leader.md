@@ -2,12 +2,13 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** On links of 40 Mbit/s, the insert of one row of 15 MiB deposes its range's leader again and again, and takes over a minute or times out.
+**How it showed.** On links of 40 Mbit/s, the insert of one row of 15 MiB deposed its range's leader again and again, and took over a minute or timed out.
 
-**Cause,** as read in the code. A Raft message is a one-way message, which `writer.queueFrame` in `internal/rpc/writer.go` does not fragment. The Raft heartbeats wait behind an entry that
-takes longer than `electionTimeoutTicks` (`internal/storage/replica/election.go`), so the leadership ends. That aborts the two-phase commit, and `runTwoPhaseCommit` in
-`internal/kvclient/twophase.go` sends the row again.
+**Cause.** One-way messages keep their order, so the Raft heartbeats waited behind the entry for longer than the election timeout. So did the connection's ping, whose timeout closed it.
 
-**Open.** No fix has been tried.
+**Fix.** After a batch of at least 1 MiB, Raft heartbeats to that peer and their responses use the connection of the node heartbeats, for 0.8 s per MiB and at most 11 s. While it reads a large message,
+the receiver sends a reply to no call every 200 ms. Every release counts that as an answer and otherwise ignores it, so no cluster version is needed. The first change alone did not help.
 
-**Test.** The expected failure test/bugs/replication/large_row_on_slow_link_deposes_leader.
+**Cost.** In that time, heartbeats are not batched, and do not detect a failure of only the log's connection. An entry that takes over 11 s still ends its leadership.
+
+**Tests.** `TestLargeEntryOnASlowLinkKeepsItsLeader`, `TestReceiverReportsProgressOfALargeMessage`; test/bugs/replication/large_row_on_slow_link_deposes_leader.

@@ -119,7 +119,8 @@ func (p *planner) planLeaderMove(led *ledRange) *action {
 	}
 	group := p.getGroup(led)
 	followers := slices.DeleteFunc(p.listAvailableFollowers(led), func(nodeID kv.NodeID) bool { return !slices.Contains(group, nodeID) })
-	if len(followers) == 0 || !p.canBalance(led) {
+	// A slow node has already given its leaderships to any faster follower, and an election among slow disks takes seconds.
+	if len(followers) == 0 || !p.canBalance(led) || p.hasSlowLog {
 		return nil
 	}
 	if leaderID := p.findCellLeader(led); leaderID != 0 {

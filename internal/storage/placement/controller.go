@@ -193,6 +193,7 @@ func (c *Controller) updateTopologyLocked() {
 // observeHealthLocked updates the verdicts on degraded nodes.
 func (c *Controller) observeHealthLocked() {
 	p := &c.planner
+	p.hasSlowLog = c.node.Store.HasSlowLog()
 	maps.DeleteFunc(p.avoidedUntil, func(_ kv.NodeID, until time.Duration) bool { return p.now >= until })
 	for _, nodeID := range c.monitor.observe(p.now, c.node.Store.IsSlow(), c.peers) {
 		report := c.peers[nodeID].report

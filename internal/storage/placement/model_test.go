@@ -42,6 +42,8 @@ type model struct {
 	// degraded is every planner's verdict.
 	degraded map[kv.NodeID]degradation
 	retired  map[kv.NodeID]bool
+	// hasSlowLogs is every planner's hasSlowLog.
+	hasSlowLogs bool
 	// addedReplicaCount counts the snapshots, and peakReplicaCount the most replicas that any node has had.
 	addedReplicaCount, peakReplicaCount int
 }
@@ -186,6 +188,7 @@ func (m *model) run(duration time.Duration) (actionCount int) {
 			}
 			p := &planner{
 				config: m.config, localID: member.NodeID, random: m.random, now: m.now, topology: known, loads: staleLoads, degraded: m.degraded,
+				hasSlowLog: m.hasSlowLogs,
 			}
 			p.setLayout(m.layout)
 			staleLoad := staleLoads[p.localID]

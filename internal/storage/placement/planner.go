@@ -101,6 +101,8 @@ type planner struct {
 	peerReachability map[kv.NodeID]bool
 	// degraded is the healthMonitor's verdict.
 	degraded map[kv.NodeID]degradation
+	// hasSlowLog is replica.Store.HasSlowLog.
+	hasSlowLog bool
 	// avoidedUntil holds the nodes that failed to take a replica, and are not chosen as targets meanwhile.
 	avoidedUntil map[kv.NodeID]time.Duration
 	// retired holds the nodes that an operator drained while they were down.

@@ -227,3 +227,16 @@ func TestReplicaCountIncludesMovesInProgress(t *testing.T) {
 	replicaCount, _ = controller.measureReplicasLocked(statuses)
 	require.Equal(t, 4, replicaCount, "the learner of range 2 counts once")
 }
+
+func TestNodeWithASlowLogBalancesNoLeadership(t *testing.T) {
+	for _, hasSlowLog := range []bool{false, true} {
+		m := newModel(t, Config{}, "a", "b", "c")
+		m.runUntilStable()
+		for _, led := range m.ranges {
+			led.leaderID = 1
+		}
+		m.hasSlowLogs = hasSlowLog
+		m.run(time.Minute)
+		require.Equal(t, hasSlowLog, m.computeLoads()[1].LeaderCount == len(m.ranges))
+	}
+}

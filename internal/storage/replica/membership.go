@@ -12,7 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-// transferTimeoutTicks bounds how long a leadership transfer holds back commands.
+// transferTimeoutTicks bounds how long a leadership transfer holds back commands, apart from its target's log writes.
 const transferTimeoutTicks = 5
 
 // AddLearner adds a non-voting replica, which then receives a snapshot.
@@ -133,12 +133,20 @@ func (s *Store) TransferLeadership(rangeID kv.RangeID, nodeID kv.NodeID, done fu
 func (s *Store) makeTransfer(nodeID kv.NodeID) func(r *replica) (bool, error) {
 	return func(r *replica) (bool, error) {
 		member, exists := r.descriptor.FindReplica(nodeID)
+		timeoutTicks := transferTimeoutTicks
+		if r.operation.endsWithLeadership {
+			// The target requests votes after a running write and its own. An entry from that time would make it lose, and leave no leader.
+			timeoutTicks += 2 * s.getPeer(nodeID).writeTickCount
+		}
 		switch {
 		case !exists || member.IsLearner:
 			return false, fmt.Errorf("node %d has no voter", nodeID)
 		case member.ReplicaID == r.id:
 			return true, nil
-		case !s.getFollowerStatus(r, member).IsCaughtUp || r.operation.tickCount > transferTimeoutTicks:
+		case r.operation.endsWithLeadership && r.rawNode.BasicStatus().GetTerm() > r.term.Load():
+			// Raft has just stepped down and reset its followers' progress. handleReady ends the operation.
+			return false, nil
+		case !s.getFollowerStatus(r, member).IsCaughtUp || r.operation.tickCount > timeoutTicks:
 			return false, fmt.Errorf("node %d: %w", nodeID, ErrReplicaBehind)
 		}
 		r.isTransferring = true

@@ -5,12 +5,18 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
-const maxBatchBytes = 256 << 10
+const (
+	maxBatchBytes = 256 << 10
+	// A batch of at least minBlockingBatchBytes is assumed to occupy its connection for one tick per slowLinkBytesPerTick.
+	minBlockingBatchBytes = 1 << 20
+	slowLinkBytesPerTick  = 128 << 10
+)
 
 type urgency uint8
 
@@ -37,6 +43,8 @@ type outbox struct {
 	held     []heldAppend
 	// isListed means that peerTable.unsent holds the peer.
 	isListed bool
+	// blockedUntilTick is the latest at which the large batches that have been sent may still delay those behind them.
+	blockedUntilTick int
 }
 
 // openOutbox returns an outbox that is ready for another record.
@@ -67,6 +75,11 @@ func (s *Store) sendRaftMessage(r *replica, kind byte, message *raftpb.Message) 
 	if to == 0 || to == s.config.NodeID {
 		return
 	}
+	if kind == raftRecord && s.bypassesLogClass(r, to, message) {
+		batch := codec.AppendUint(append(s.appendBatchHeader([]byte{batchMessage}, s.getPeer(to)), kind), r.rangeID)
+		s.config.Transport.Send(to, UrgentClass, appendRaftMessage(batch, message))
+		return
+	}
 	recordUrgency := appendUrgency
 	if message.GetType() == raftpb.MsgAppResp {
 		recordUrgency = acknowledgementUrgency
@@ -80,6 +93,17 @@ func (s *Store) sendRaftMessage(r *replica, kind byte, message *raftpb.Message) 
 	if recordUrgency == nonQuorumUrgency {
 		box.held = append(box.held, heldAppend{leader: r, lastIndex: message.GetIndex() + uint64(len(message.Entries)), heldAt: s.config.Clock.Now()})
 	}
+}
+
+// bypassesLogClass reports whether message is a heartbeat or its response, which would depose a leader if it waited for a large
+// batch. At other times, both share the connection of the appends, so that they detect its failure.
+func (s *Store) bypassesLogClass(r *replica, to kv.NodeID, message *raftpb.Message) bool {
+	messageType := message.GetType()
+	if messageType != raftpb.MsgHeartbeat && messageType != raftpb.MsgHeartbeatResp || s.tickCount >= s.getPeer(to).blockedUntilTick || !s.isServing.Load() {
+		return false
+	}
+	// Raft sends a probed follower its entries again after each response.
+	return messageType == raftpb.MsgHeartbeatResp || r.isLeader() && r.getProgress(kv.ReplicaID(message.GetTo())).State != tracker.StateProbe
 }
 
 func (s *Store) sendBatches() {
@@ -111,6 +135,9 @@ func (s *Store) sendBatch(to *peer) {
 	copy(batch, header)
 	if s.isServing.Load() {
 		s.config.Transport.Send(to.nodeID, LogClass, batch)
+	}
+	if len(batch) >= minBlockingBatchBytes {
+		to.blockedUntilTick = min(max(to.blockedUntilTick, s.tickCount)+len(batch)/slowLinkBytesPerTick, s.tickCount+commitStallTicks)
 	}
 	clear(to.held)
 	to.records, to.urgency, to.held = to.records[:0], nonQuorumUrgency, to.held[:0]

@@ -42,6 +42,9 @@ func (s *Store) getWriteTickCount() int {
 // its leaderships to the peers that are not slow.
 func (s *Store) IsSlow() bool { return s.slowness.isSlow.Load() }
 
+// HasSlowLog reports whether this node is slow, and its log writes would make an election take over half a second.
+func (s *Store) HasSlowLog() bool { return s.IsSlow() && s.slowness.getLastWriteDuration() > maxDelay }
+
 func (s *Store) isNodeSlow(nodeID kv.NodeID) bool {
 	if found, exists := s.peers.byID.Get(nodeID); exists {
 		return found.isSlow

@@ -18,6 +18,8 @@ const (
 	stallFailureTicks = 300
 	// maxRequiredStallTicks bounds the write through which a required voter serves, because commits wait for it without a timeout.
 	maxRequiredStallTicks = 50
+	// electionWriteCount is the number of consecutive log writes that an election takes.
+	electionWriteCount = 4
 	// This long after its last write, a node flushes the engine and then returns deleted space.
 	idleFlushTicks   = 100
 	idleReclaimTicks = 150
@@ -139,16 +141,16 @@ func (s *Store) updateServing() {
 	s.sendHeartbeats(batchMessage)
 }
 
-// isRequiredVoter reports whether a node with a stalled log write does better to stay in service: a range has no other majority,
+// isRequiredVoter reports whether a node with a stalled log write does better to stay in service: a range has no faster majority,
 // and no range that it leads has one. Out of service it would drop the votes and acknowledgements that the write releases.
 func (s *Store) isRequiredVoter() (isRequired bool) {
-	isLivePeer := func(nodeID kv.NodeID) bool { return nodeID != s.config.NodeID && s.isNodeLive(nodeID) }
-	// A peer whose writes are as slow must not count, or each of the two would leave the range to the other.
+	// A peer counts once the stall has outlasted an election on its disk. Otherwise equally slow nodes would leave the range to each other.
 	isFasterPeer := func(nodeID kv.NodeID) bool {
-		return isLivePeer(nodeID) && s.getPeer(nodeID).writeTickCount < stallTicks
+		return nodeID != s.config.NodeID && s.isNodeLive(nodeID) &&
+			stallTicks+electionWriteCount*s.getPeer(nodeID).writeTickCount < s.logWriter.writeTickCount
 	}
 	for _, r := range s.directory.byStartKey.Values() {
-		if r.isLeader() && HasQuorum(r.descriptor, isLivePeer) {
+		if r.isLeader() && HasQuorum(r.descriptor, isFasterPeer) {
 			return false
 		}
 		isRequired = isRequired || len(r.descriptor.Replicas) > 1 && s.hasLiveQuorum(r.descriptor) && !HasQuorum(r.descriptor, isFasterPeer)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -123,6 +124,46 @@ func TestRequiredVoterServesThroughStalledWrites(t *testing.T) {
 	}
 }
 
+func TestLeaderServesThroughAStallAmongSlowDisks(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	leader := c.slowDownLogs(700 * time.Millisecond)
+	leader.extraLogWriteDelay = 2100 * time.Millisecond
+	require.False(t, c.runUntil(10*time.Second, func() bool { return !leader.store.IsServing() }))
+	leader.stallLog()
+	c.waitUntil(8*time.Second, "the hung node is out of service", func() bool { return !leader.store.IsServing() })
+}
+
+func TestTransferOfABusyRangeWaitsForASlowTarget(t *testing.T) {
+	c, isRunning := newQuiescentCluster(t, 3, 1), true
+	leader := c.slowDownLogs(700 * time.Millisecond)
+	target, result := c.nodes[leader.id%3], errors.New("the transfer has not ended")
+	leader.store.TransferLeadership(1, target.id, func(err error) { result = err })
+	c.runFor(time.Millisecond)
+	c.runClient(50*time.Millisecond, &isRunning)
+	c.waitUntil(5*time.Second, "the target leads", func() bool { return target.findLeadership(0) != nil })
+	require.NoError(t, result)
+}
+
+// slowDownLogs returns the leader once all nodes know that each is slow.
+func (c *counterCluster) slowDownLogs(writeDelay time.Duration) (leader *node) {
+	for _, n := range c.nodes {
+		n.extraLogWriteDelay = writeDelay
+	}
+	require.True(c.t, c.tryIncrement(c.nodes[0], 0, 3*writeDelay))
+	c.runFor(20 * time.Second)
+	return c.nodes[slices.IndexFunc(c.nodes, func(n *node) bool { return n.findLeadership(0) != nil })]
+}
+
+func TestLargeEntryOnASlowLinkKeepsItsLeader(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	c.logBytesPerSecond, c.logQueueEndTimes = 1<<20, map[link]time.Duration{}
+	before, _ := c.nodes[0].store.GetRange(1)
+	c.writeValueWithin(c.nodes[0], 4<<20, 6*time.Second)
+	c.runFor(10 * time.Second)
+	after, _ := c.nodes[0].store.GetRange(1)
+	require.Equal(t, before.Term, after.Term)
+}
+
 func TestHungRequiredVoterEndsTheWaitOfCommits(t *testing.T) {
 	c := newQuiescentCluster(t, 3, 1)
 	c.nodes[2].kill()
@@ -150,6 +191,11 @@ func TestIdleLeaderReportsAReturnedFollowerAsCaughtUp(t *testing.T) {
 // writeValue proposes a value of size bytes, which does not compress, and waits until it is applied.
 func (c *counterCluster) writeValue(leader *node, size int) {
 	c.t.Helper()
+	c.writeValueWithin(leader, size, time.Second)
+}
+
+func (c *counterCluster) writeValueWithin(leader *node, size int, timeout time.Duration) {
+	c.t.Helper()
 	value := make([]byte, size)
 	for index := range value {
 		value[index] = byte(c.random.Uint32())
@@ -158,7 +204,7 @@ func (c *counterCluster) writeValue(leader *node, size int) {
 	require.NoError(c.t, batch.Set(keys.DataSpace.AppendKey(nil, append(makeCounterKey(0), "value"...)), value, nil))
 	isApplied := false
 	leader.findLeadership(0).Propose(&replica.Command{Batch: batch.Repr()}, func(outcome replica.Outcome) { isApplied = outcome == replica.Applied })
-	c.waitUntil(time.Second, "the value is applied", func() bool { return isApplied })
+	c.waitUntil(timeout, "the value is applied", func() bool { return isApplied })
 }
 
 func (n *node) isCaughtUp(followerID kv.NodeID) bool {

@@ -30,6 +30,9 @@ type network struct {
 	maxBulkMessageBytes int
 	// maxLogMessageBytes does the same for LogClass.
 	maxLogMessageBytes int
+	// logBytesPerSecond, if set, is the rate of each link's messages of LogClass. logQueueEndTimes holds when its queue is empty.
+	logBytesPerSecond int
+	logQueueEndTimes  map[link]time.Duration
 
 	messageCounts [replica.BulkClass + 1]int
 	// digest covers every message sent, so equal digests mean equal runs.
@@ -54,7 +57,10 @@ func (t transport) Send(to kv.NodeID, class replica.MessageClass, message []byte
 	c.messageCounts[class]++
 	c.digest = crc32.Update(c.digest, crc32.IEEETable, message)
 	message = bytes.Clone(message)
-	if !c.drawBool(c.lossRate) {
+	if class == replica.LogClass && c.logBytesPerSecond > 0 {
+		c.logQueueEndTimes[route] = max(c.logQueueEndTimes[route], c.now) + time.Duration(len(message))*time.Second/time.Duration(c.logBytesPerSecond)
+		c.AfterFunc(c.logQueueEndTimes[route]-c.now, func() { c.deliver(route, message) })
+	} else if !c.drawBool(c.lossRate) {
 		c.deliver(route, message)
 	}
 	if c.drawBool(c.duplicationRate) {

@@ -1,12 +1,4 @@
-"""On links of 40 Mbit/s, the insert of one row of 15 MiB deposes its range's leader again and again, and takes over a minute or times out.
-
-The same bytes in rows of 128 KiB commit in 10 s under one leader. docs/transactions.md (Limits) allows rows of 16 MiB, and
-docs/replication.md (Liveness and elections) promises that any two of three replicas that reach each other serve their range. A table
-without the second index gets 40003 instead, with "no majority of the database's replicas is reachable".
-
-Cause: a Raft message is a one-way message, which writer.queueFrame in internal/rpc/writer.go does not fragment. The Raft
-heartbeats wait behind an entry that takes longer than electionTimeoutTicks (internal/storage/replica/election.go), so the leadership ends.
-That aborts the two-phase commit, and runTwoPhaseCommit in internal/kvclient/twophase.go sends the row again.
+"""On links of 40 Mbit/s, one row of 15 MiB commits without deposing its range's leader (docs/replication.md, Liveness and elections).
 
 Needs root and tc. Each storage node's incoming traffic is limited. CONTROL=1 inserts the same bytes in 120 rows.
 """
