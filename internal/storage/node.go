@@ -107,6 +107,8 @@ type node struct {
 	fencedSpans atomic.Pointer[[]keys.Span]
 	// lastActiveTime is the last time of config.Clock before which the node has no unchecked pause.
 	lastActiveTime atomic.Int64
+	// drainTimes holds, by kv.NodeID, the time.Time of the drain of each node that was down.
+	drainTimes sync.Map
 	// lastRecoveryError is recovery.Status.LastError.
 	lastRecoveryError atomic.Value
 
@@ -177,6 +179,9 @@ func (n *node) open() (err error) {
 	// The directory holds the admin token.
 	directory := filepath.Join(n.config.DataDirectory, storeDirectoryName)
 	if err := createDirectory(n.config.FS, directory); err != nil {
+		return err
+	}
+	if err := replica.RemoveSnapshotsFromFullDisk(n.config.FS, directory); err != nil {
 		return err
 	}
 	// A node creates its Raft log only after its engine holds its identity.

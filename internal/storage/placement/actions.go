@@ -155,8 +155,8 @@ func (c *Controller) endLeadership(ctx context.Context, start func(done func(err
 }
 
 // addVoter adds a learner and promotes it once it has caught up, in place of the voter on replacedID unless that is zero. It
-// gives up if the target stops renewing its reservation, and planRepair then removes the learner. A large range first waits
-// for as long as its snapshot can resume.
+// gives up if the target stops renewing its reservation, and planRepair then removes the learner. If the range is large,
+// or the target has saved a part of its snapshot, it first waits for as long as a snapshot can resume.
 func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *action) (replacedID kv.NodeID, _ error) {
 	if err := c.sendOffer(ctx, led, planned); err != nil {
 		return 0, err
@@ -169,11 +169,11 @@ func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *actio
 	if planned.reason != reasonLastResort {
 		renewal.reason = reasonRequired
 	}
-	for renewedAt, offeredAt := time.Now(), time.Now(); ; {
+	for renewedAt, offeredAt, isResumable := time.Now(), time.Now(), false; ; {
 		c.mutex.Lock()
 		replacedID = cmp.Or(planned.source, c.planner.chooseReplacedVoter(led, planned.target))
-		isLarge := c.planner.isLarge(led)
-		needsHandover := isLarge && c.planner.getHealth(c.node.ID) != healthAvailable && c.planner.planHandover(led) != nil
+		isLarge, isTargetDead := c.planner.isLarge(led), c.planner.getHealth(planned.target) == healthDead
+		needsHandover := (isLarge || isResumable) && c.planner.getHealth(c.node.ID) != healthAvailable && c.planner.planHandover(led) != nil
 		c.mutex.Unlock()
 		if needsHandover {
 			return 0, errHandoverDue
@@ -189,13 +189,26 @@ func (c *Controller) addVoter(ctx context.Context, led *ledRange, planned *actio
 			return replacedID, err
 		}
 		if time.Since(offeredAt) > reservationLifetime/3 {
-			if err := c.sendOffer(ctx, led, &renewal); err == nil {
+			err := c.sendOffer(ctx, led, &renewal)
+			isResumable = err != nil && !isTargetDead && c.canResumeSnapshot(ctx, rangeID, planned.target)
+			if err == nil {
 				renewedAt = time.Now()
-			} else if !isLarge || time.Since(renewedAt) > replica.SnapshotResumeTimeout {
+			} else if !isLarge && !isResumable || time.Since(renewedAt) > replica.SnapshotResumeTimeout {
 				return 0, err
 			}
 			offeredAt = time.Now()
 		}
+	}
+}
+
+func (c *Controller) canResumeSnapshot(ctx context.Context, rangeID kv.RangeID, target kv.NodeID) bool {
+	result := make(chan bool, 1)
+	c.node.Store.CheckResumability(rangeID, target, func(isResumable bool) { result <- isResumable })
+	select {
+	case isResumable := <-result:
+		return isResumable
+	case <-ctx.Done():
+		return false
 	}
 }
 

@@ -112,8 +112,9 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 		return offerOverlaps, nil
 	}
 	var freeBytes int64
+	var lacksSpace bool
 	if !proposed.IsLeadership {
-		freeBytes = c.measureFreeBytes()
+		freeBytes, lacksSpace = c.measureFreeBytes(), c.node.Store.LacksSnapshotSpace(proposed.RangeID)
 	}
 	c.withState(func() {
 		p := &c.planner
@@ -131,7 +132,7 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 		// A replica on a withheld node never catches up, and its addition keeps the range from any other.
 		isFit = isFit && (proposed.IsLeadership || !c.node.Store.IsWithheld())
 		switch {
-		case !isFit || isNewReplica && (freeBytes < diskSpaceFactor*proposed.SizeBytes || c.replicaCount >= c.config.MaxNodeReplicas):
+		case !isFit || lacksSpace || isNewReplica && (freeBytes < diskSpaceFactor*proposed.SizeBytes || c.replicaCount >= c.config.MaxNodeReplicas):
 			answer = offerUnfit
 		case !c.config.isWorthwhile(proposed, p.getLoad(p.localID)) || isNewReplica && incomingCount >= maxIncomingReplicaCount:
 			answer = offerRefused

@@ -26,8 +26,7 @@ type snapshotData struct {
 }
 
 type messageResult struct {
-	// lacksTables means that a crash has interrupted the removal of the tables that the stream continues.
-	isLast, lacksTables bool
+	isLast, hasFailed bool
 	// encodedPoint is a new resumePoint, or nil.
 	encodedPoint []byte
 }
@@ -49,8 +48,9 @@ func visitChunk(chunk []byte, visit func(key, value []byte) error) (isLast bool,
 
 // addMessage takes the part of snapshotReader.makePayload's result that follows the number.
 func (d *snapshotData) addMessage(message []byte) (result messageResult, err error) {
+	// A crash may have interrupted the removal of the tables that the stream continues.
 	if d.chunkCount == 0 && !d.hasAllTables() {
-		return messageResult{lacksTables: true}, nil
+		return messageResult{hasFailed: true}, nil
 	}
 	decoder := codec.NewDecoder(message)
 	isPartial := decoder.ReadBool()

@@ -48,6 +48,15 @@ func (f *snapshotFiles) hasAllTables() bool {
 	})
 }
 
+func (f *snapshotFiles) sumFileBytes() (totalBytes int64) {
+	for _, path := range f.listPaths() {
+		if info, err := f.engine.FS.Stat(path); err == nil {
+			totalBytes += info.Size()
+		}
+	}
+	return totalBytes
+}
+
 func (f *snapshotFiles) addTablePath() (string, error) {
 	name := fmt.Sprintf("%016x-%d.sst", f.streamID, len(f.TableNames))
 	f.TableNames = append(f.TableNames, name)
@@ -132,7 +141,18 @@ func (f *snapshotFiles) saveResumePoint() (encoded []byte, err error) {
 }
 
 // ingest clears oldSpans, which are the stored spans of the old data, and installs the tables together with writes.
-func (f *snapshotFiles) ingest(oldSpans []keys.Span, writes []localWrite) (err error) {
+func (f *snapshotFiles) ingest(oldSpans []keys.Span, writes []localWrite) error {
+	if err := f.writeLastTables(oldSpans, writes); err != nil {
+		return fmt.Errorf("%w: %w", errStaging, err)
+	}
+	// An ingestion is durable at once, so everything before it must be too, or a crash would leave a state with a gap.
+	if err := f.engine.Flush(); err != nil {
+		return err
+	}
+	return f.engine.DB.Ingest(context.Background(), f.listPaths())
+}
+
+func (f *snapshotFiles) writeLastTables(oldSpans []keys.Span, writes []localWrite) (err error) {
 	for _, stored := range oldSpans {
 		if space := keys.Space(stored.Start); !slices.Contains(f.Spaces, space) {
 			err = errors.Join(err, f.startSpace(space))
@@ -149,11 +169,7 @@ func (f *snapshotFiles) ingest(oldSpans []keys.Span, writes []localWrite) (err e
 			err = errors.Join(err, f.writer.Set(write.key, write.value))
 		}
 	}
-	// An ingestion is durable at once, so everything before it must be too, or a crash would leave a state with a gap.
-	if err := errors.Join(err, f.finishTable(), f.engine.Flush()); err != nil {
-		return err
-	}
-	return f.engine.DB.Ingest(context.Background(), f.listPaths())
+	return errors.Join(err, f.finishTable())
 }
 
 func (f *snapshotFiles) discardOpenTable() {

@@ -3,6 +3,7 @@ package replica
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -97,7 +98,7 @@ func (s *Store) handleSnapshotOffer(from kv.NodeID, payload *codec.Decoder) {
 
 func (s *Store) acceptSnapshot(from kv.NodeID, offer *snapshotOffer, plan installPlan) bool {
 	competing := slices.DeleteFunc(slices.Clone(s.incomingSnapshots), func(other *incomingSnapshot) bool { return other.isLarge() != offer.isLarge() })
-	if offer.resumePoint == nil && len(competing) >= maxIncomingSnapshots {
+	if offer.resumePoint == nil && len(competing) >= maxIncomingSnapshots || s.isTransferDelayed(offer.state.descriptor.RangeID) {
 		return false
 	}
 	files := s.openSnapshotFiles(offer, plan.clearedSpan)
@@ -199,12 +200,12 @@ func (s *Store) writeNextMessage(incoming *incomingSnapshot) {
 	incoming.isWriting = true
 	var result messageResult
 	s.paceSnapshots(&s.snapshots.nextWriteTime, func() {
-		s.runInBackground(func() (err error) {
-			result, err = incoming.data.addMessage(message)
-			return err
+		s.runInBackground(func() error {
+			result = s.writeSnapshotMessage(incoming, message)
+			return nil
 		}, func() {
 			switch {
-			case result.lacksTables:
+			case result.hasFailed:
 				s.finishIncomingSnapshot(incoming, snapshotRefused)
 			case result.isLast:
 				s.startInstallation(incoming)
@@ -248,15 +249,19 @@ func (s *Store) startInstallation(incoming *incomingSnapshot) {
 	// A snapshot from after a split also deletes the keys of the right sides.
 	s.commitBatch()
 	checkpoint := s.planCheckpoint(plan.replica, incoming.state.descriptor.Span.End)
+	isStaged := true
 	s.readInBackground(func() error {
 		if err := s.createCheckpoint(checkpoint); err != nil {
 			return err
-		} else if err := incoming.data.install(s.lifetime, &incoming.snapshotOffer, writes); err != nil {
+		} else if err := incoming.data.install(s.lifetime, &incoming.snapshotOffer, writes); errors.Is(err, errStaging) {
+			isStaged = false
+			s.recordTransferFailure(incoming, err)
+		} else if err != nil {
 			return fmt.Errorf("install a snapshot of range %d: %w", plan.replica.rangeID, err)
 		}
 		return nil
 	}, func(isIntact bool) {
-		if isIntact {
+		if isIntact && isStaged {
 			s.finishInstallation(incoming)
 		} else {
 			s.abortInstallation(incoming)
@@ -264,7 +269,7 @@ func (s *Store) startInstallation(incoming *incomingSnapshot) {
 	})
 }
 
-// abortInstallation restarts the suspended replicas after an installation has read a corrupt table, and written nothing.
+// abortInstallation restarts the suspended replicas after an installation has failed, and written nothing to the engine.
 func (s *Store) abortInstallation(incoming *incomingSnapshot) {
 	for _, suspended := range []*replica{incoming.plan.replica, incoming.plan.absorbed} {
 		if suspended == nil || !suspended.isInitialized() {

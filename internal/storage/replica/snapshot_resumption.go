@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
 	"github.com/tidwall/btree"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 )
 
 // A receiver reports a resumePoint after each table that it has synced. After an outage or a restart of the receiver, the sender
@@ -22,6 +24,7 @@ const (
 	// Snapshots from minLargeSnapshotBytes on have limits of their own, so that no small one waits for them.
 	minLargeSnapshotBytes = 1 << 30
 
+	snapshotDirectoryName   = "snapshots"
 	incomingDirectoryPrefix = "incoming-"
 )
 
@@ -30,6 +33,7 @@ type snapshotState struct {
 	nextReadTime, nextWriteTime time.Duration
 	// expiryTicks holds the interrupted incoming snapshots by the name of their directory.
 	expiryTicks btree.Map[string, int]
+	failures    transferFailures
 }
 
 // resumePoint describes durable tables that replace every stored key below NextKey, or else the first of the sender's tables
@@ -46,7 +50,7 @@ type resumePoint struct {
 func (o *snapshotOffer) isLarge() bool { return o.state.sizeBytes >= minLargeSnapshotBytes }
 
 func (s *Store) getSnapshotDirectory() string {
-	return s.config.Engine.FS.PathJoin(s.config.Engine.Directory, "snapshots")
+	return s.config.Engine.FS.PathJoin(s.config.Engine.Directory, snapshotDirectoryName)
 }
 
 // resetSnapshotDirectory keeps only the interrupted snapshots.
@@ -98,7 +102,26 @@ func (s *Store) expireInterruptedSnapshots() {
 	for index, name := range names {
 		if fs := s.config.Engine.FS; s.tickCount > expiryTicks[index] {
 			s.snapshots.expiryTicks.Delete(name)
-			s.runInBackground(func() error { return fs.RemoveAll(fs.PathJoin(s.getSnapshotDirectory(), name)) }, func() {})
+			s.removeSnapshotFiles(func() error { return fs.RemoveAll(fs.PathJoin(s.getSnapshotDirectory(), name)) })
 		}
 	}
+}
+
+// removeSnapshotFiles calls remove in the background. If that fails, the files expire after the next start.
+func (s *Store) removeSnapshotFiles(remove func() error) {
+	s.runInBackground(func() error {
+		if err := remove(); err != nil {
+			s.config.Logger.Warn("cannot remove the files of a snapshot", "error", err)
+		}
+		return nil
+	}, func() {})
+}
+
+// CheckResumability calls done with whether this node is sending a snapshot of the range of which nodeID has saved a part.
+func (s *Store) CheckResumability(rangeID kv.RangeID, nodeID kv.NodeID, done func(isResumable bool)) {
+	s.postTask(func() {
+		done(slices.ContainsFunc(s.outgoingSnapshots, func(outgoing *outgoingSnapshot) bool {
+			return outgoing.leader.rangeID == rangeID && outgoing.nodeID == nodeID && outgoing.offer.resumePoint != nil
+		}))
+	})
 }

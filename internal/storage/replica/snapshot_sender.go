@@ -38,6 +38,8 @@ type snapshotTarget struct {
 	followerID kv.ReplicaID
 	// startTick is the earliest start.
 	startTick int
+	// hasFailedExport means that the leader could not prepare table files, so it sends keys.
+	hasFailedExport bool
 }
 
 type outgoingSnapshot struct {
@@ -71,7 +73,7 @@ func (t snapshotTarget) isNeeded() bool {
 }
 
 func (s *Store) queueSnapshot(leader *replica, followerID kv.ReplicaID) {
-	s.snapshotQueue = append(s.snapshotQueue, snapshotTarget{leader, leader.term.Load(), followerID, s.tickCount + 1})
+	s.snapshotQueue = append(s.snapshotQueue, snapshotTarget{leader: leader, term: leader.term.Load(), followerID: followerID, startTick: s.tickCount + 1})
 }
 
 func (s *Store) tickOutgoingSnapshots() {
@@ -123,7 +125,9 @@ func (s *Store) startSnapshot(target snapshotTarget, nodeID kv.NodeID) {
 	outgoing := &outgoingSnapshot{
 		snapshotTarget: target, nodeID: nodeID, source: s.openEngineSnapshot(), lastAnswerTick: s.tickCount, patchCount: s.GetPatchCount(),
 	}
-	outgoing.tables = s.beginTableExport(target.leader)
+	if !target.hasFailedExport {
+		outgoing.tables = s.beginTableExport(target.leader)
+	}
 	outgoing.offer = snapshotOffer{
 		leaderID: target.leader.id, followerID: target.followerID, term: target.term,
 		historyFloor: s.config.Application.GetHistoryFloor(), state: target.leader.rangeState,
@@ -195,7 +199,7 @@ func (s *Store) finishOutgoingSnapshot(outgoing *outgoingSnapshot, isDone bool) 
 	s.outgoingSnapshots = slices.DeleteFunc(s.outgoingSnapshots, func(other *outgoingSnapshot) bool { return other == outgoing })
 	s.closeSource(outgoing)
 	if outgoing.tables != nil {
-		s.runInBackground(outgoing.tables.RemoveFiles, func() {})
+		s.removeSnapshotFiles(outgoing.tables.RemoveFiles)
 	}
 	switch {
 	case !outgoing.isNeeded():

@@ -70,14 +70,20 @@ func (s *Store) advanceStream(outgoing *outgoingSnapshot) {
 	}
 	outgoing.isReading, stream.reader.tables.savedCount = true, outgoing.countSavedTables()
 	var payload []byte
+	var err error
 	s.paceSnapshots(&s.snapshots.nextReadTime, func() {
-		s.readInBackground(func() (err error) {
+		// An error ends only the transfer. The engine itself reports an unreadable or corrupt table.
+		s.runInBackground(func() error {
 			payload, err = stream.reader.makePayload(outgoing.source, s.config.SnapshotChunkBytes)
-			return err
-		}, func(isIntact bool) {
+			return nil
+		}, func() {
 			outgoing.isReading, outgoing.lastAnswerTick = false, s.tickCount
+			if err != nil && !pebble.IsCorruptionError(err) {
+				s.config.Logger.Warn("cannot send a snapshot", "range_id", outgoing.leader.rangeID, "error", err)
+				outgoing.hasFailedExport = true
+			}
 			// A patch also changes what an open engine snapshot reads.
-			if !isIntact || outgoing.patchCount != s.GetPatchCount() || outgoing.isAborted {
+			if err != nil || outgoing.patchCount != s.GetPatchCount() || outgoing.isAborted {
 				s.finishOutgoingSnapshot(outgoing, false)
 				return
 			} else if outgoing.tables != nil {

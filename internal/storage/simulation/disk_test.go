@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"strings"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -12,6 +13,16 @@ type disk struct {
 	// beforeLogSync may fail the sync, or crash the node between a frame's write and its sync.
 	beforeLogSync func(file *logFile) error
 	beforeLink    func()
+	// beforeCreate may fail the creation of a file, and usage replaces that of FS. Either may be nil.
+	beforeCreate atomic.Pointer[func(name string) error]
+	usage        atomic.Pointer[vfs.DiskUsage]
+}
+
+func (d *disk) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	if usage := d.usage.Load(); usage != nil {
+		return *usage, nil
+	}
+	return d.FS.GetDiskUsage(path)
 }
 
 func (d *disk) Link(oldName, newName string) error {
@@ -22,6 +33,11 @@ func (d *disk) Link(oldName, newName string) error {
 }
 
 func (d *disk) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if check := d.beforeCreate.Load(); check != nil {
+		if err := (*check)(name); err != nil {
+			return nil, err
+		}
+	}
 	file, err := d.FS.Create(name, category)
 	if err != nil || !strings.Contains(name, "raftlog") {
 		return file, err

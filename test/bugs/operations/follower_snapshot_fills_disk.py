@@ -1,11 +1,7 @@
-"""A follower that returns with 420 MiB free of 1 GiB accepts a snapshot that is larger, exits with a full disk, and cannot start again.
+"""A follower that returns with 420 MiB free of 1 GiB keeps running although its snapshot is larger (docs/replication.md, Snapshots).
 
 The node has a replica of a database of 100 MB, and is above the level at which it warns or refuses anything. While it is down, the app rewrites its rows
-five times, so the leader truncates the log. The node then loses all its other replicas' service too, not only that of the range which does not fit.
-
-Promise: docs/budgets.md, Full disks: writes are refused before a disk fills.
-Cause: only a new replica passes handleOffer (internal/storage/placement/offers.go). The receiver of a snapshot (internal/storage/replica/snapshot_receiver.go)
-checks no free space, and ENOSPC stops the node. With CONTROL=1 the rows are not rewritten. Needs root, for a loop device.
+five times, so the leader truncates the log. With CONTROL=1 the rows are not rewritten. Needs root, for a loop device.
 """
 import os
 import shutil

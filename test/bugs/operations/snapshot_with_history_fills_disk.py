@@ -1,18 +1,7 @@
-"""A node with ample free space accepts a replica of 20 MB, whose history fills its disk. It exits, and cannot start again.
+"""A node keeps running although the history of a new replica of 20 MB exceeds its free space (docs/replication.md, Snapshots).
 
-An app has rewritten its 20 MB a dozen times within the retention of history, well within the default budget's limit on written bytes.
-A drain then moves the range to a node with 400 MB free of 1 GiB, which is above the level at which it warns or refuses anything. The
-snapshot includes about 500 MB of history. After the exit, the partial snapshot stays in store/snapshots, so the disk stays full.
-
-Promise: docs/budgets.md, Full disks: writes are refused before a disk fills, and docs/operations.md, Settings: a node refuses a
-replica unless it leaves a tenth of a small disk free.
-
-Cause: internal/storage/placement/offers.go, handleOffer, compares the free space with twice offer.SizeBytes, which counts only the current
-rows, although history can be 16 GiB for a database with the default budget. internal/storage/replica/snapshot_receiver.go, writeNextMessage,
-checks no free space, and treats ENOSPC as a failure of the disk. internal/storage/node.go, close, then skips Store.Close, which would remove the
-partial tables, and snapshot_resumption.go, resetSnapshotDirectory, keeps them for 2 minutes after each start.
-
-With CONTROL=1 the rows are written once, and the node takes its replicas. Needs root, for a loop device.
+An app has rewritten its 20 MB a dozen times within the retention of history. A drain then offers the range to a node with 400 MB free of 1 GiB, and the
+snapshot includes about 500 MB of history. With CONTROL=1 the rows are written once. Needs root, for a loop device.
 """
 import os
 import shutil

@@ -1,15 +1,6 @@
-"""The snapshot of a new replica does not resume after a pause of 5 s of its receiver, unless its range is above 256 MiB.
+"""The snapshot of a new replica of a packed range resumes after a pause of 5 s of its receiver (docs/replication.md, Snapshots).
 
-The receiver has saved over 64 MiB. The leader gives the learner up, and sends everything again to a new one, while the saved tables stay
-for 2 minutes. No data is lost. With the default settings this holds for every packed range.
-
-Promise (docs/replication.md, Snapshots): a snapshot resumes after its last complete table if the receiver is unreachable or
-restarts for up to 2 minutes.
-
-Cause: internal/storage/placement/actions.go, addVoter, ends the addition at the first failed renewal of the offer unless planner.isLarge
-holds, and repair.go, planRepair, then removes the learner.
-
-With CONTROL=1 the same database counts as large, and its snapshot resumes.
+The receiver has saved over 64 MiB. With CONTROL=1 the same database counts as large.
 """
 import contextlib
 import glob
