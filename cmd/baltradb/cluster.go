@@ -64,14 +64,15 @@ func (c *drainNodeCommand) Run(ctx context.Context, client *adminapi.Client) err
 		if err != nil {
 			return err
 		}
-		index := slices.IndexFunc(nodes, func(node adminapi.Node) bool { return node.NodeID == c.NodeID })
-		if index < 0 {
-			return fmt.Errorf("node %d is no longer in the list of nodes", c.NodeID)
+		// A node is listed while it has a replica. After that, storage nodes that have restarted may not know it.
+		node := adminapi.Node{NodeID: c.NodeID, Role: adminapi.StorageRole, Draining: true}
+		if index := slices.IndexFunc(nodes, func(node adminapi.Node) bool { return node.NodeID == c.NodeID }); index >= 0 {
+			node = nodes[index]
 		}
-		if node := nodes[index]; node.ReplicaCount == 0 || !c.Wait {
+		if node.ReplicaCount == 0 || !c.Wait {
 			return c.printResult(node, tabulateNodes(node))
 		}
-		fmt.Fprintf(os.Stderr, "node %d still holds %d replicas\n", c.NodeID, nodes[index].ReplicaCount)
+		fmt.Fprintf(os.Stderr, "node %d still holds %d replicas\n", c.NodeID, node.ReplicaCount)
 		if pollCount%drainHintPeriod == 0 {
 			fmt.Fprintln(os.Stderr, "a replica moves only to a live node that is not draining and has no replica of that range; add one if there is none")
 		}

@@ -26,6 +26,8 @@ const (
 	SerialAdmissionVersion Version = 6
 	// EntryListVersion adds catalog.Index.EntryListID.
 	EntryListVersion Version = 6
+	// EarlyAnnouncementVersion lets a query node announce itself before it has an ID.
+	EarlyAnnouncementVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

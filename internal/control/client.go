@@ -110,34 +110,47 @@ func callAnyNode[Request, Reply any](
 	return reply, fmt.Errorf("no storage node answered: %w", err)
 }
 
-// AnnounceQueryNode lists this process as a query node until Close. It does not block.
+// AnnounceQueryNode lists this process as a query node until Close. Its ID is zero until the system range has allocated one. It does not block.
 func (c *Client) AnnounceQueryNode(address, failureDomain string) {
+	allocatedIDs := make(chan kv.NodeID, 1)
+	go c.allocateNodeID(allocatedIDs)
 	go func() {
 		ticker := time.NewTicker(AnnounceInterval)
 		defer ticker.Stop()
 		node := Node{Role: RoleQuery, Address: address, FailureDomain: failureDomain, Release: clusterconfig.Release, MaxVersion: c.endpoint.GetMaxVersion()}
 		for diskVersions := (DiskVersions{}); ; {
-			// Failures are retried at the next tick, and serving does not depend on either call.
-			if node.NodeID == 0 {
-				state, _ := callAnyNode(c.ctx, c, AllocateNodeIDProcedure, None{})
-				node.NodeID = state.NodeID
+			select {
+			case <-c.ctx.Done():
+				return
+			case node.NodeID = <-allocatedIDs:
+			case <-ticker.C:
 			}
-			if node.NodeID != 0 {
+			// Failures are retried at the next tick, and serving does not depend on either call.
+			if node.NodeID != 0 || c.settings.IsActive(clusterconfig.EarlyAnnouncementVersion) {
 				reply, _ := callAnyNode(c.ctx, c, AnnounceProcedure, Announcement{Node: node, DiskVersions: diskVersions, Settings: c.settings.GetSettings()})
 				maps.Copy(diskVersions, reply.DiskVersions)
 				c.adoptSettings(reply.Settings)
 			} else {
-				// Only the system range may be down.
 				state, _ := callAnyNode(c.ctx, c, GetStateProcedure, None{})
 				c.adoptSettings(state.Settings)
 			}
-			select {
-			case <-c.ctx.Done():
-				return
-			case <-ticker.C:
-			}
 		}
 	}()
+}
+
+// allocateNodeID sends one ID to allocatedIDs, unless the client is closed first.
+func (c *Client) allocateNodeID(allocatedIDs chan<- kv.NodeID) {
+	for {
+		if state, err := callAnyNode(c.ctx, c, AllocateNodeIDProcedure, None{}); err == nil {
+			allocatedIDs <- state.NodeID
+			return
+		}
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-time.After(AnnounceInterval):
+		}
+	}
 }
 
 // SplitRange makes clusterKey the start of a range. For a key inside a database, it first isolates that database.

@@ -68,23 +68,23 @@ func (c *Client) ListNodes(ctx context.Context) ([]Node, error) {
 		member.IsLive = false
 		nodes[member.NodeID] = member
 	}
-	// A restarted query node has a new ID, and replaces the old one at its location.
-	newestQueryIDs := map[string]kv.NodeID{}
+	// A restarted query node has a new ID, or none yet, and replaces the old one at its location.
+	queryNodes := map[string]Node{}
 	for _, report := range reports {
 		for _, node := range report.Nodes {
-			if !nodes[node.NodeID].IsLive {
+			if node.Role != RoleQuery {
 				nodes[node.NodeID] = node
-			}
-			if node.Role == RoleQuery {
-				newestQueryIDs[node.GetLocation()] = max(newestQueryIDs[node.GetLocation()], node.NodeID)
+			} else if other, exists := queryNodes[node.GetLocation()]; !exists || node.IsLive && !other.IsLive || node.IsLive == other.IsLive && node.NodeID > other.NodeID {
+				queryNodes[node.GetLocation()] = node
 			}
 		}
 	}
-	maps.DeleteFunc(nodes, func(nodeID kv.NodeID, node Node) bool {
-		return node.Role == RoleQuery && newestQueryIDs[node.GetLocation()] != nodeID
-	})
 	c.countUnreachableReplicas(nodes)
-	return slices.SortedFunc(maps.Values(nodes), func(a, b Node) int { return cmp.Compare(a.NodeID, b.NodeID) }), nil
+	listed := slices.AppendSeq(slices.Collect(maps.Values(nodes)), maps.Values(queryNodes))
+	slices.SortFunc(listed, func(a, b Node) int {
+		return cmp.Or(cmp.Compare(a.NodeID, b.NodeID), cmp.Compare(a.GetLocation(), b.GetLocation()))
+	})
+	return listed, nil
 }
 
 // countUnreachableReplicas fills in, from the range map, the replica counts of the storage nodes that did not answer.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/network"
@@ -12,9 +13,11 @@ import (
 )
 
 const (
-	// peerListLifetime bounds how often cancel requests, which are unauthenticated, make the node list its peers.
-	peerListLifetime = 5 * time.Second
-	forwardTimeout   = 2 * time.Second
+	// Cancel requests are unauthenticated. They make the node list its peers once per peerListLifetime, or once per
+	// peerRefreshInterval if no listed peer has their keys.
+	peerListLifetime    = 5 * time.Second
+	peerRefreshInterval = 500 * time.Millisecond
+	forwardTimeout      = 2 * time.Second
 	// maxForwardCount bounds the requests that are being forwarded. Others are dropped, as the protocol allows.
 	maxForwardCount = 64
 )
@@ -27,13 +30,18 @@ func (s *Server) handleCancelRequest(fields fieldReader) {
 	if s.options.Engine.Cancel(key) || fields.finish() != nil || peers == nil {
 		return
 	}
+	addresses := peers.ListAddresses(peerListLifetime)
+	if !slices.ContainsFunc(addresses, key.MayBelongTo) {
+		// The key's node may have just started. After this wait, the list is newer than the request.
+		time.Sleep(peerRefreshInterval)
+		addresses = peers.ListAddresses(peerRefreshInterval)
+	}
 	select {
 	case s.forwardSlots <- struct{}{}:
 		defer func() { <-s.forwardSlots }()
 	default:
 		return
 	}
-	addresses := peers.ListAddresses(peerListLifetime)
 	ctx, cancel := context.WithTimeout(context.Background(), forwardTimeout)
 	defer cancel()
 	for _, address := range addresses {

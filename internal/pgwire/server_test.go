@@ -83,3 +83,24 @@ func TestShutdownLetsTransactionsFinish(t *testing.T) {
 	restarted := sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{}, pgwire.Options{})
 	require.Equal(t, "1", sqltest.Connect(t, restarted.GetURL("shop")).Run("SELECT count(*) FROM t"))
 }
+
+func TestCancelReachesANodeThatStartedAfterTheLastListing(t *testing.T) {
+	other := sqltest.StartNode(t)
+	other.Engine.GetPeers().ListAddresses(0)
+	owner := sqltest.StartNodeWithOptions(t, other.Cluster, sql.Options{}, pgwire.Options{})
+	url := owner.CreateDatabase("shop")
+	connection, observer := sqltest.Connect(t, url), sqltest.Connect(t, url)
+	request, err := (&pgproto3.CancelRequest{ProcessID: connection.PID(), SecretKey: connection.SecretKey()}).Encode(nil)
+	require.NoError(t, err)
+	outcome := make(chan string, 1)
+	go func() { outcome <- connection.TryRun("SELECT pg_sleep(30)") }()
+	for observer.Run("SELECT count(*) FROM pg_stat_activity WHERE state = 'active' AND query = 'SELECT pg_sleep(30)'") != "1" {
+		time.Sleep(time.Millisecond)
+	}
+	socket, err := net.Dial("tcp", other.Address)
+	require.NoError(t, err)
+	defer socket.Close()
+	_, err = socket.Write(request)
+	require.NoError(t, err)
+	require.Equal(t, "57014", <-outcome)
+}

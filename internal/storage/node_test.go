@@ -223,6 +223,12 @@ func TestDataPathServesWhileSystemRangeIsDown(t *testing.T) {
 		c.createDatabase(fmt.Sprint("database", index))
 	}
 	require.Zero(t, c.listRanges()[0].LeaderNodeID)
+	c.client.AnnounceQueryNode("127.0.0.1:5432", "query")
+	c.client.AnnounceQueryNode("127.0.0.1:5433", "query")
+	harness.WaitUntil(t, "both query nodes are listed without an ID", func() bool {
+		nodes, _ := c.client.ListNodes(harness.NewContext(t))
+		return len(slices.DeleteFunc(nodes, func(node control.Node) bool { return node.Role != control.RoleQuery || !node.IsLive })) == 2
+	})
 }
 
 func TestRunRefusesBadConfiguration(t *testing.T) {
@@ -375,5 +381,30 @@ func TestDrainOfADownNodeOutlastsRestarts(t *testing.T) {
 	harness.WaitUntil(t, "the node itself reports its drain", func() bool {
 		nodes, err := c.client.ListNodes(harness.NewContext(t))
 		return err == nil && len(nodes) == 3 && nodes[2].IsLive && nodes[2].IsDraining
+	})
+}
+
+func TestDrainedNodeIsListedAfterGossipHasForgottenIt(t *testing.T) {
+	c := startCluster(t, 3, "", placement.Config{RangesPerNode: -1})
+	nodes, err := c.client.ListNodes(harness.NewContext(t))
+	require.NoError(t, err)
+	drained := nodes[2]
+	c.stopAllNodes()
+	for index, address := range c.control.JoinAddresses {
+		if address != drained.Address {
+			// Without a backup store, nothing confirms the disks.
+			c.configs[index].AcceptsOldDisk = true
+			c.startNode(index)
+		}
+	}
+	c.addNodes(1, c.configs[0])
+	harness.WaitUntil(t, "the three running nodes are listed", func() bool {
+		nodes, _ := c.client.ListNodes(harness.NewContext(t))
+		return len(slices.DeleteFunc(nodes, func(node control.Node) bool { return !node.IsLive })) == 3
+	})
+	require.NoError(t, c.client.DrainNode(harness.NewContext(t), drained.NodeID))
+	harness.WaitUntil(t, "the drained node is listed without replicas", func() bool {
+		nodes, _ := c.client.ListNodes(harness.NewContext(t))
+		return slices.ContainsFunc(nodes, func(node control.Node) bool { return node.NodeID == drained.NodeID && node.ReplicaCount == 0 })
 	})
 }

@@ -59,11 +59,12 @@ func describeMember(member membership.Member) control.Node {
 
 func (n *node) handleListMembers(context.Context, control.None) ([]control.Node, error) {
 	var nodes []control.Node
-	for _, member := range n.gossip.GetView().Members {
+	view := n.gossip.GetView()
+	for _, member := range view.Members {
 		member.IsDraining = member.IsDraining || n.controller.IsRetired(member.NodeID)
 		nodes = append(nodes, describeMember(member))
 	}
-	return nodes, nil
+	return append(nodes, n.listForgottenNodes(view)...), nil
 }
 
 func (n *node) handleGetReport(context.Context, control.None) (control.NodeReport, error) {

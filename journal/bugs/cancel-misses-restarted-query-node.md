@@ -2,10 +2,12 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A cancel request that reaches another query node is silently dropped for up to 5 s after the session's node has started.
+**How it showed.** A cancel request that reached another query node was silently dropped for up to 5 s after the session's node had started.
 
-**Cause,** as read in the code. `handleCancelRequest` (`internal/pgwire/cancel.go`) uses a list of peers of up to `peerListLifetime`, and does not refresh it if no address matches the key.
+**Cause.** `handleCancelRequest` used a list of peers of up to that age, and did not refresh it if no address matched the key.
 
-**Open.** No fix has been tried.
+**Fix.** Such a request waits 500 ms, and then uses a list from after its arrival. The wait bounds the listings that unauthenticated requests can cause.
 
-**Test.** The expected failure test/bugs/clients/cancel_misses_restarted_query_node.
+**Cost.** A request with an unknown key takes 500 ms, and a stream of them makes a node list its peers twice per second.
+
+**Tests.** `TestCancelReachesANodeThatStartedAfterTheLastListing`; test/bugs/clients/cancel_misses_restarted_query_node.

@@ -2,11 +2,12 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** `node drain` of a dead node fails at the moment of its success, if the other storage nodes have restarted since its death.
+**How it showed.** `node drain` of a dead node failed at the moment of its success, if the other storage nodes had restarted since its death.
 
-**Cause,** as read in the code. Restarted nodes do not have the dead one in their gossip, so `Client.ListNodes` in `internal/control/nodes.go` lists it only while a range names it.
-`drainNodeCommand.Run` in `cmd/baltradb/cluster.go` treats its absence as an error.
+**Cause.** Restarted nodes do not have the dead one in their gossip, so it was listed only while a range named it. The command treated its absence as an error.
 
-**Open.** No fix has been tried.
+**Fix.** A node that records the drain lists the dead one for 24 hours, as gossip would. If it restarts again and the entry vanishes, the command takes that for an empty node.
 
-**Test.** The expected failure test/bugs/operations/drain_of_dead_node_exits_with_1.
+**Cost.** None.
+
+**Tests.** `TestDrainedNodeIsListedAfterGossipHasForgottenIt`; test/bugs/operations/drain_of_dead_node_exits_with_1.

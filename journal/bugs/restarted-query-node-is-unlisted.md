@@ -2,11 +2,12 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A query node that restarts while the system range is down serves sessions that other query nodes cannot see, cancel or terminate.
+**How it showed.** A query node that restarted while the system range was down served sessions that other query nodes could not see, cancel or terminate.
 
-**Cause,** as read in the code. `AnnounceQueryNode` (`internal/control/client.go`) announces a node only once it has a new node ID, which the system range allocates. `listPeers`
-(`internal/querynode/node.go`) therefore lacks it for the whole outage.
+**Cause.** A query node announced itself only once it had a new node ID, which the system range allocates.
 
-**Open.** No fix has been tried.
+**Fix.** From cluster version 6 on, it announces itself with the ID 0 if it has none after a second. The allocation runs beside the announcements, and the list of nodes tells query nodes apart by their locations.
 
-**Test.** The expected failure test/bugs/clients/restarted_query_node_is_unlisted.
+**Cost.** None.
+
+**Tests.** `TestDataPathServesWhileSystemRangeIsDown`; test/bugs/clients/restarted_query_node_is_unlisted.

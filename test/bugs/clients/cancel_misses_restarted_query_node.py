@@ -1,12 +1,7 @@
-"""A cancel request that reaches another query node is silently dropped for up to 5 s after the session's node has started.
+"""A cancel request that reaches another query node is forwarded to one that has just started (docs/sql.md, Connecting).
 
-The first query node lists its peers while the second is down, as any cancel request or query of pg_stat_activity makes it do. The second restarts
-and runs a write. Its client's cancel request reaches the first node, as it can behind a load balancer, and the write commits.
-The control waits until the list has expired.
-
-Promise: docs/sql.md, Connecting: a cancel request may go to any query node. The documents name such a delay only for pg_stat_activity.
-
-Cause: handleCancelRequest (internal/pgwire/cancel.go) uses a list of peers of up to peerListLifetime, and does not refresh it if no address matches the key.
+The first query node lists its peers while the second is down. The second restarts and runs a write, whose cancel request reaches the first node, as it can
+behind a load balancer. The control waits until the list has expired.
 """
 import contextlib
 import signal

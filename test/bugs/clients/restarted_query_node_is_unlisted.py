@@ -1,13 +1,6 @@
-"""A query node that restarts while the system range is down serves sessions that other query nodes cannot see, cancel or terminate.
+"""Other query nodes see and cancel the sessions of one that restarts while the system range is down (docs/sql.md, Observing and ending sessions).
 
-Three of five storage nodes are down, which leaves the system range without a majority and the database with one. After the restart of a query
-node, pg_stat_activity on the other omits its sessions without a warning, and pg_cancel_backend returns false. The control omits the restart.
-
-Promise: docs/sql.md, Observing and ending sessions: they cover all query nodes, and a silent node is omitted with a warning.
-docs/operations.md, Failures: while the system range is down, databases serve. Cancel requests use the same list of peers.
-
-Cause: AnnounceQueryNode (internal/control/client.go) announces a node only once it has a new node ID, which the system range allocates.
-listPeers (internal/querynode/node.go) therefore lacks it for the whole outage.
+Three of five storage nodes are down, which leaves the system range without a majority and the database with one. The control omits the restart.
 """
 import concurrent.futures
 import time

@@ -1,15 +1,6 @@
-"""`node drain` of a dead node fails at the moment of its success, if the other storage nodes have restarted since its death.
+"""`node drain` of a dead node succeeds although the other storage nodes have restarted since its death, and so lack it in their gossip.
 
-docs/operations.md: `node drain ID` waits until the node holds no replica, and draining a dead node rebuilds its replicas at once.
-docs/upgrades.md prescribes this drain after a rolling restart, for a node that blocks the finalization.
-
-The replicas are rebuilt, and the command exits with 1: "node 1 is no longer in the list of nodes". A repetition gets 404.
-`GET /v1/nodes` never shows the `replica_count` of 0 for which docs/admin-api.md tells a client to wait.
-
-Cause: restarted nodes do not have the dead one in their gossip, so Client.ListNodes in internal/control/nodes.go lists it only while a range
-names it. drainNodeCommand.Run in cmd/baltradb/cluster.go treats its absence as an error.
-
-CONTROL=1 restarts no node.
+docs/upgrades.md prescribes this drain after a rolling restart, for a node that blocks the finalization. CONTROL=1 restarts no node.
 """
 import subprocess
 import time
