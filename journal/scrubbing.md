@@ -85,4 +85,5 @@ The key is now the separator, two zero bytes and the table's number.
 - An intact replica that lags beyond the retained log [cannot repair](bugs/lagging-replica-cannot-repair.md) a block that is corrupt on both others.
 - A table is patched only after peers have verified all its ranges. That can take long for a table of level 0 with a corrupt index.
 - Pebble repeats the initial collection of statistics while a table's footer or properties are corrupt. That was a busy loop until the error callback slept for 100 ms.
-- Two nodes can reopen together.
+- Two nodes can reopen together, and a node reopens once for each table that it replaces.
+- After a compaction has read a corrupt block, Pebble avoids its inputs below level 0 for five minutes, even once they are patched.

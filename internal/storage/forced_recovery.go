@@ -123,9 +123,12 @@ func (n *node) verifySources(ctx context.Context, steps []recovery.Step) error {
 	return nil
 }
 
-// hasCorruptRow makes the store locate the corruption. It returns false once ctx is done.
+// hasCorruptRow also reads the metadata that a recovery and the backup need. It makes the store locate the corruption, and returns
+// false once ctx is done.
 func (n *node) hasCorruptRow(ctx context.Context, span keys.Span) bool {
-	return pebble.IsCorruptionError(mvcc.IterateSpace(n.engine.DB, keys.DataSpace, span, func(_, _ []byte) (bool, error) { return ctx.Err() == nil, nil }))
+	return slices.ContainsFunc([]keys.Space{keys.HeaderSpace, keys.ExtentSpace, keys.DataSpace}, func(space keys.Space) bool {
+		return pebble.IsCorruptionError(mvcc.IterateSpace(n.engine.DB, space, span, func(_, _ []byte) (bool, error) { return ctx.Err() == nil, nil }))
+	})
 }
 
 // prepareSteps has no effect. It returns the databases whose deletion the sources of steps have missed.
@@ -182,8 +185,9 @@ func (n *node) recordStep(ctx context.Context, plan *recovery.Plan, step recover
 	if store == nil {
 		return nil
 	}
+	// A corrupt block can only hide a later time, which widens the recorded gap.
 	completeUntil, err := n.server.FindLastUploadStart(step.Span)
-	if err != nil {
+	if err != nil && !pebble.IsCorruptionError(err) {
 		return err
 	}
 	record := backup.RangeRecovery{Version: plan.Version, Time: plan.GetStepTime(step.Span).UnixMicro(), CompleteUntil: completeUntil}

@@ -61,6 +61,7 @@ var (
 )
 
 type script struct {
+	disk   *vfs.MemFS
 	t      *testing.T
 	output strings.Builder
 	clock  fakeClock
@@ -91,7 +92,11 @@ func newScript(t *testing.T) *script {
 		return len(key)
 	}
 	var err error
-	s.engine, err = pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Comparer: &comparer, DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}})
+	s.disk = vfs.NewMem()
+	s.engine, err = pebble.Open("", &pebble.Options{
+		FS: s.disk, Comparer: &comparer, DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger},
+		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
+	})
 	require.NoError(t, err)
 	t.Cleanup(func() {
 		s.server.Close()

@@ -27,9 +27,22 @@ func (e *Engine) PatchCheckpoint(directory string, damage *Damage) error {
 	} else if err := e.writePatches(temporaryPath, damage.patches); err != nil {
 		return err
 	}
-	parent, err := e.FS.OpenDir(directory)
+	return errors.Join(e.FS.Rename(temporaryPath, path), e.syncDirectory(directory))
+}
+
+// SaveDamagedTable keeps a copy of a table that may hold the last copy of its keys, for the operator. It precedes PatchTable.
+func (e *Engine) SaveDamagedTable(damage *Damage) error {
+	err := vfs.Copy(e.FS, damage.Path, e.FS.PathJoin(e.Directory, "corrupt-"+e.FS.PathBase(damage.Path)))
+	if errors.Is(err, fs.ErrNotExist) { // A compaction has dropped the table.
+		return nil
+	}
+	return errors.Join(err, e.syncDirectory(e.Directory))
+}
+
+func (e *Engine) syncDirectory(path string) error {
+	directory, err := e.FS.OpenDir(path)
 	if err != nil {
 		return err
 	}
-	return errors.Join(e.FS.Rename(temporaryPath, path), parent.Sync(), parent.Close())
+	return errors.Join(directory.Sync(), directory.Close())
 }

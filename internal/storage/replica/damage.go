@@ -85,6 +85,14 @@ func isDamagedBy(r *replica, damage *engine.Damage) bool {
 	return slices.ContainsFunc(damage.ListClusterSpans(), r.descriptor.Span.Overlaps)
 }
 
+func (s *Store) listAffectedReplicas(damage *engine.Damage) []*replica {
+	return slices.DeleteFunc(s.directory.byStartKey.Values(), func(r *replica) bool { return !isDamagedBy(r, damage) })
+}
+
+func (s *Store) hasRunningInstallation() bool {
+	return slices.ContainsFunc(s.incomingSnapshots, func(incoming *incomingSnapshot) bool { return incoming.plan != nil })
+}
+
 // GetPatchCount returns the number of corrupt tables that the store has patched.
 func (s *Store) GetPatchCount() int64 { return s.patchCount.Load() }
 
@@ -105,16 +113,15 @@ func (s *Store) tickDamage() {
 		s.startInspection()
 		return
 	}
-	isInstalling := slices.ContainsFunc(s.incomingSnapshots, func(incoming *incomingSnapshot) bool { return incoming.plan != nil })
 	for _, damage := range tracker.damages {
-		affected := slices.DeleteFunc(s.directory.byStartKey.Values(), func(r *replica) bool { return !isDamagedBy(r, damage) })
+		affected := s.listAffectedReplicas(damage)
 		if tracker.isPatchDue = s.collectSources(affected); !tracker.isPatchDue {
 			continue
 		}
 		if damage.NeedsReopening() && tracker.handoverTickCount < reopeningDelayTicks {
 			tracker.handoverTickCount++
 			s.shedLeaderships()
-		} else if !isInstalling {
+		} else if !s.hasRunningInstallation() {
 			s.startPatch(damage, affected)
 		}
 		return
@@ -137,13 +144,19 @@ func (s *Store) startInspection() {
 			damages: damages, inspectionID: inspectionID, inspectionTick: s.tickCount,
 			spanCopies: map[kv.RangeID]*spanCopy{}, confirmedBoundsVersions: map[kv.RangeID]uint64{},
 		}
-		var spans []keys.Span
 		for _, damage := range damages {
-			spans = append(spans, damage.ListClusterSpans()...)
 			s.config.Logger.Error("a table is corrupt, and is repaired once peers can read its keys; check the disk", "path", damage.Path)
 		}
-		s.damagedSpans.Store(&spans)
+		s.publishDamagedSpans()
 	})
+}
+
+func (s *Store) publishDamagedSpans() {
+	var spans []keys.Span
+	for _, damage := range s.damage.damages {
+		spans = append(spans, damage.ListClusterSpans()...)
+	}
+	s.damagedSpans.Store(&spans)
 }
 
 // collectSources reports whether step 2 is complete, and otherwise asks the peers.
@@ -222,23 +235,33 @@ func (s *Store) addRepair(damage *engine.Damage, affected []*replica) error {
 	return err
 }
 
-func (s *Store) startPatch(damage *engine.Damage, affected []*replica) {
+// commitRepair reports whether step 3 is in the engine, so that a flush and the patch may follow.
+func (s *Store) commitRepair(damage *engine.Damage, affected []*replica) bool {
 	s.applyBulkTasks()
 	s.commitBatch()
 	// The bulk tasks may have outdated a copy, and a quarantine needs a confirmation.
 	if s.isHalted.Load() || !s.collectSources(affected) || !s.checkError(s.addRepair(damage, affected)) {
 		s.applier.batch.Reset()
-		return
+		return false
 	}
 	s.commitBatch()
-	s.damage.isPatching = true
 	s.patchCount.Add(1)
-	s.runInBackground(func() error {
-		if err := s.config.Engine.Flush(); err != nil {
-			return err
-		}
-		return s.config.Engine.PatchTable(damage)
-	}, func() {
+	return true
+}
+
+func (s *Store) patchTable(damage *engine.Damage) error {
+	if err := s.config.Engine.Flush(); err != nil {
+		return err
+	}
+	return s.config.Engine.PatchTable(damage)
+}
+
+func (s *Store) startPatch(damage *engine.Damage, affected []*replica) {
+	if !s.commitRepair(damage, affected) {
+		return
+	}
+	s.damage.isPatching = true
+	s.runInBackground(func() error { return s.patchTable(damage) }, func() {
 		s.damage.isPatching, s.damage.inspectionID = false, 0
 		s.startInspection()
 	})

@@ -167,16 +167,26 @@ func (s *Store) RecoverSpans(request Recovery, done func(error)) {
 			pending := request.listPendingSteps(s.config.NodeID, keys.ClusterSpan)
 			if len(pending) == 0 {
 				return nil
-			} else if slices.ContainsFunc(s.incomingSnapshots, func(incoming *incomingSnapshot) bool {
-				return incoming.plan != nil && incoming.plan.clearedSpan.Overlaps(pending[0].Span)
+			}
+			// The steps that read the engine's tables come first, so that the others can start without a corrupt block.
+			index := slices.IndexFunc(pending, func(step recovery.Step) bool {
+				return step.Source.IsCheckpoint || len(s.directory.listOverlapping(step.Span)) > 0
+			})
+			step := pending[max(index, 0)]
+			if slices.ContainsFunc(s.incomingSnapshots, func(incoming *incomingSnapshot) bool {
+				return incoming.plan != nil && incoming.plan.clearedSpan.Overlaps(step.Span)
 			}) {
-				return fmt.Errorf("node %d is installing a snapshot with key %x", s.config.NodeID, pending[0].Span.Start)
+				return fmt.Errorf("node %d is installing a snapshot with key %x", s.config.NodeID, step.Span.Start)
 			}
 			// The right sides of the splits in a replica's log follow in later iterations.
-			if sources := s.directory.listOverlapping(pending[0].Span); len(sources) > 0 {
+			if sources := s.directory.listOverlapping(step.Span); len(sources) > 0 {
 				err = s.recoverReplica(sources[0], &request)
-			} else {
-				err = s.recoverWithoutReplica(pending[0], &request)
+			} else if index >= 0 || !s.IsDamaged(step.Span) {
+				err = s.recoverWithoutReplica(step, &request)
+			} else if s.damage.isInspecting || s.damage.isPatching || s.hasRunningInstallation() {
+				return fmt.Errorf("node %d is repairing a corrupt table with key %x", s.config.NodeID, step.Span.Start)
+			} else if err = s.patchAbandonedTables(step.Span); err == nil {
+				err = s.recoverWithoutReplica(step, &request)
 			}
 		}
 		return err

@@ -13,7 +13,7 @@ import (
 )
 
 // A step with recovery.Source.IsCorrupt takes its keys from a checkpoint in which the corrupt blocks are empty. The engine's own tables
-// stay unpatched, because other replicas may have keys in those blocks.
+// stay unpatched while other replicas may need keys in those blocks.
 
 // hasIntactMetadata reports whether the corruption of r can hide only rows and history. An emptied block uncovers older values, and an
 // older header would revive a deleted database.
@@ -40,6 +40,23 @@ func (s *Store) saveSalvage(r *replica, request *Recovery) error {
 		}
 	}
 	return err
+}
+
+// patchAbandonedTables patches the damage in span, whose replicas a plan has removed. The range that then starts there has no peer
+// that could supply a repair. A table stays corrupt if another replica has no source for it.
+func (s *Store) patchAbandonedTables(span keys.Span) error {
+	for _, damage := range slices.Clone(s.damage.damages) {
+		if !slices.ContainsFunc(damage.ListClusterSpans(), span.Overlaps) || !s.commitRepair(damage, s.listAffectedReplicas(damage)) {
+			continue
+		} else if err := s.config.Engine.SaveDamagedTable(damage); err != nil {
+			return err
+		} else if err := s.patchTable(damage); err != nil {
+			return err
+		}
+		s.damage.damages = slices.DeleteFunc(s.damage.damages, func(other *engine.Damage) bool { return other == damage })
+		s.publishDamagedSpans()
+	}
+	return nil
 }
 
 // readSalvage calls read for each result of saveSalvage, with the part of span that it has. A zero version selects all plans.

@@ -150,3 +150,33 @@ func TestForcedRecoverySalvagesTheRowsOutsideACorruptBlock(t *testing.T) {
 	require.Positive(t, lostCount)
 	require.Less(t, lostCount, fillerRowCount/2, "the rows of one block")
 }
+
+// The recovered range has no peer, so only the recovery can end the corruption.
+func TestForcedRecoveryPatchesTheTablesThatItAbandons(t *testing.T) {
+	for name, space := range map[string]keys.Space{"rows": keys.DataSpace, "metadata": keys.HeaderSpace} {
+		t.Run(name, func(t *testing.T) {
+			c := newFilledCluster(t, 3)
+			c.nodes[0].crash()
+			c.nodes[1].crash()
+			survivor := c.nodes[2]
+			survivor.corruptTable(space, nil)
+			require.Error(t, survivor.scanEngine())
+			c.runFor(5 * time.Second)
+			survey := c.surveyNodes(survivor.id)
+			survey.Nodes[survivor.id] = recovery.NodeSurvey{Copies: survey.Nodes[survivor.id].Copies, AcceptsRanges: true, HasBackupStore: true}
+			path := survivor.engine.ListSuspectTables()[0]
+			expected, _ := survivor.memory.UnsafeGetFileDataBuffer(path)
+			expected = bytes.Clone(expected)
+			clear(c.elections) // A range without a source starts again at the first term.
+			c.applyPlan(survivor, c.makePlan(survey))
+			c.runFor(time.Second)
+			require.False(t, survivor.engine.HasSuspectTables())
+			survivor.crash()
+			survivor.start()
+			require.NoError(t, survivor.engine.DB.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+			saved, err := survivor.memory.UnsafeGetFileDataBuffer("/corrupt-" + survivor.memory.PathBase(path))
+			require.NoError(t, err)
+			require.Equal(t, expected, saved)
+		})
+	}
+}

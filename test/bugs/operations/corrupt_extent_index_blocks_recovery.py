@@ -1,12 +1,6 @@
-"""One flipped bit in the survivor's index of backup extents keeps `range recover` from ever finishing, although the backup has every database.
+"""Expected: `range recover` finishes although the survivor's index of backup extents has one flipped bit.
 
-The plan is stored, and repeats its phase with a checksum mismatch every second. Repeating the command or --skip-restore does not help, and
-every database gets 57P03. Release 063643c6 has the bug too.
-
-Promise (docs/operations.md, Recover lost ranges): the survivors finish a plan. A database has no copy if a corrupt block holds metadata, and is
-then restored from the backup.
-Cause: recordStep (internal/storage/forced_recovery.go) calls FindLastUploadStart, which reads keys.ExtentSpace in the step's span from the engine,
-also if the step does not use the corrupt replica. verifySources reads only keys.DataSpace. CONTROL=1 flips no bit.
+A database has no copy if a corrupt block holds metadata, and is then restored from the backup. CONTROL=1 flips no bit.
 """
 import base64
 import glob
