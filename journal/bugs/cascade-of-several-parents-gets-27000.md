@@ -2,12 +2,12 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A statement that deletes several parent rows fails with `27000` if a child's BEFORE trigger changes a child of another of those parents.
+**How it showed.** A statement that deletes several parent rows fails with `27000` if a child's BEFORE trigger changes a child of another of those parents.
 
-**Cause,** as read in the code. `mutationQueue.enforceRemovals` in `internal/sql/exec/mutation_actions.go` calls `splitByKey` for a child with triggers only if there are several searches.
+**Cause.** `mutationQueue.enforceRemovals` in `internal/sql/exec/mutation_actions.go` calls `splitByKey` for a child with triggers only if there are several searches.
 With one foreign key, `modifyChildren` handles the children of all parents under one `readAt`, and `tableWriter.checkUnmodified` rejects a row that the trigger of another parent's child has
 written.
 
-**Open.** No fix has been tried.
+**Fix.** If the child has a `BEFORE` row trigger, the action runs for one parent after the other. The children are still read together, and read again only if a trigger has changed one.
 
-**Test.** The expected failure test/bugs/sql/cascade_of_several_parents_gets_27000.
+**Tests.** `TestSQL/dml/deferred_order`, test/bugs/sql/cascade_of_several_parents_gets_27000.

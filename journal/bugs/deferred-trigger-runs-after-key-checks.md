@@ -2,11 +2,14 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** COMMIT runs all deferred key checks before all deferred constraint triggers, whatever their order in the transaction.
+**How it showed.** COMMIT runs all deferred key checks before all deferred constraint triggers, whatever their order in the transaction.
 
-**Cause,** as read in the code. `DeferredChecks` in `internal/sql/exec/mutation_deferred.go` keeps `keyChecks`, checks and calls in separate slices, and `DeferredChecks.run` executes them in
+**Cause.** `DeferredChecks` in `internal/sql/exec/mutation_deferred.go` keeps `keyChecks`, checks and calls in separate slices, and `DeferredChecks.run` executes them in
 that fixed order.
 
-**Open.** No fix has been tried.
+**Fix.** One list keeps triggers and foreign-key checks in their order. Unique and exclusion checks follow the last trigger.
 
-**Test.** The expected failure test/bugs/sql/deferred_trigger_runs_after_key_checks.
+**Failed attempt.** Those checks first kept their order too. That failed a transaction which PostgreSQL commits, because PostgreSQL queues such a check only for a row that has met a duplicate.
+So a later trigger can now remove a duplicate that PostgreSQL would report. The committed rows satisfy the constraint either way.
+
+**Tests.** `TestSQL/dml/deferred_order`, test/bugs/sql/deferred_trigger_runs_after_key_checks.

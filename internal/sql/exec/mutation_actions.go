@@ -76,7 +76,8 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 	if err := q.findChildren(searches...); err != nil {
 		return err
 	}
-	if dependsOnParentOrder(searches) || len(searches) > 1 && slices.ContainsFunc(searches, (*childSearch).firesTriggers) {
+	if dependsOnParentOrder(searches) || len(searches) > 1 && slices.ContainsFunc(searches, (*childSearch).firesTriggers) ||
+		slices.ContainsFunc(searches, (*childSearch).firesBeforeRowTriggers) {
 		var err error
 		if searches, err = q.splitByKey(searches); err != nil {
 			return err
@@ -104,6 +105,11 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 // firesTriggers reports whether the action writes a table with triggers, which see the order of the actions.
 func (s *childSearch) firesTriggers() bool {
 	return plan.IsModifyingAction(s.action) && len(s.reference.WritableChild.Triggers) > 0
+}
+
+// firesBeforeRowTriggers reports whether a trigger can change the children of one key during the action for another.
+func (s *childSearch) firesBeforeRowTriggers() bool {
+	return s.firesTriggers() && slices.ContainsFunc(s.reference.WritableChild.Triggers, func(trigger *plan.Trigger) bool { return trigger.Type.Has(beforeRow) })
 }
 
 // dependsOnParentOrder reports whether running one search after the other would apply different actions to one child in

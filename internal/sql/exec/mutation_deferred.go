@@ -19,10 +19,15 @@ const allConstraints catalog.OID = 0
 // value is empty. Its memory stays charged to the meter until the transaction ends.
 type DeferredChecks struct {
 	// Existing elements are never modified, so a copy of the struct is a snapshot.
-	checks    []deferredCheck
-	keyChecks []keyCheck
-	calls     []TriggerCall
-	modes     map[catalog.OID]bool // True for DEFERRED.
+	events []deferredEvent
+	modes  map[catalog.OID]bool // True for DEFERRED.
+}
+
+// deferredEvent has exactly one field that is not nil.
+type deferredEvent struct {
+	check    *deferredCheck
+	keyCheck *keyCheck
+	call     *TriggerCall
 }
 
 // deferredCheck is a parentCheck or, with isRemoval, the NO ACTION check of a parent's former values.
@@ -45,38 +50,63 @@ func (d *DeferredChecks) RollbackTo(mark DeferredMark) { *d = mark.snapshot }
 func (d *DeferredChecks) Reset() { *d = DeferredChecks{} }
 
 // IsEmpty reports whether Flush has nothing to do.
-func (d *DeferredChecks) IsEmpty() bool { return len(d.checks)+len(d.keyChecks)+len(d.calls) == 0 }
+func (d *DeferredChecks) IsEmpty() bool { return len(d.events) == 0 }
 
 // Flush runs the pending checks. Call it before every commit.
 func (d *DeferredChecks) Flush(environment *Environment) error {
 	// A trigger can defer further work.
 	for !d.IsEmpty() {
-		due := *d
-		d.checks, d.keyChecks, d.calls = nil, nil, nil
-		if err := due.run(environment); err != nil {
+		due := d.events
+		d.events = nil
+		if err := runDeferredEvents(environment, due); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (d *DeferredChecks) run(environment *Environment) error {
-	if err := verifyKeys(environment, d.keyChecks); err != nil {
+// runDeferredEvents keeps the order of triggers and foreign-key checks. Key checks follow the last trigger, because
+// PostgreSQL queues one only for a row that has met a duplicate, which is not known here.
+func runDeferredEvents(environment *Environment, events []deferredEvent) error {
+	var checks []deferredCheck
+	var keyChecks []keyCheck
+	for _, event := range events {
+		switch {
+		case event.check != nil:
+			checks = append(checks, *event.check)
+		case event.keyCheck != nil:
+			keyChecks = append(keyChecks, *event.keyCheck)
+		default:
+			if err := runDeferredChecks(environment, checks); err != nil {
+				return err
+			}
+			checks = nil
+			if err := runDeferredCall(environment, *event.call); err != nil {
+				return err
+			}
+		}
+	}
+	if err := verifyKeys(environment, keyChecks); err != nil {
 		return err
 	}
-	if err := runDeferredChecks(environment, d.checks); err != nil {
-		return err
+	return runDeferredChecks(environment, checks)
+}
+
+func runDeferredCall(environment *Environment, call TriggerCall) (err error) {
+	if current := environment.Catalog.GetTable(call.Table.OID); current != nil && current.GetTrigger(call.Trigger.OID) != nil {
+		_, err = environment.Triggers.CallTrigger(environment, call)
 	}
-	for _, call := range d.calls {
-		current := environment.Catalog.GetTable(call.Table.OID)
-		if current == nil || current.GetTrigger(call.Trigger.OID) == nil {
-			continue
-		}
-		if _, err := environment.Triggers.CallTrigger(environment, call); err != nil {
-			return err
-		}
+	return err
+}
+
+func (d *DeferredChecks) isEventDeferred(event deferredEvent) bool {
+	switch {
+	case event.check != nil:
+		return d.isDeferred(event.check.reference.ForeignKey)
+	case event.keyCheck != nil:
+		return d.isKeyDeferred(*event.keyCheck)
 	}
-	return nil
+	return d.isCallDeferred(*event.call)
 }
 
 // getMode reports whether the deferrable constraint with the given OID is deferred now.
@@ -103,7 +133,7 @@ func (d *DeferredChecks) isCallDeferred(call TriggerCall) bool {
 
 func (d *DeferredChecks) add(environment *Environment, check deferredCheck) error {
 	check.plannedBy = environment.Catalog
-	d.checks = append(d.checks, check)
+	d.events = append(d.events, deferredEvent{check: &check})
 	return environment.Meter.Grow(queueEntrySize + len(check.rowKey) + types.GetRowMemorySize(check.values))
 }
 
@@ -187,12 +217,10 @@ func SetConstraints(environment *Environment, statement *pg.ConstraintsSetStmt) 
 			modes[oid] = statement.Deferred
 		}
 	}
-	var due DeferredChecks
+	var due []deferredEvent
 	d.modes = modes
-	d.checks, due.checks = splitBy(d.checks, func(check deferredCheck) bool { return d.isDeferred(check.reference.ForeignKey) })
-	d.keyChecks, due.keyChecks = splitBy(d.keyChecks, d.isKeyDeferred)
-	d.calls, due.calls = splitBy(d.calls, d.isCallDeferred)
-	return due.run(environment)
+	d.events, due = splitBy(d.events, d.isEventDeferred)
+	return runDeferredEvents(environment, due)
 }
 
 // splitBy returns new slices of the elements that satisfy matches, and of the others.

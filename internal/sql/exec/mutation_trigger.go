@@ -124,7 +124,7 @@ func (w *tableWriter) callBuiltinTrigger(trigger *plan.Trigger, event *triggerEv
 // queueCall postpones an AFTER trigger to the end of the statement or, if it is deferred, of the transaction.
 func (w *tableWriter) queueCall(call TriggerCall) error {
 	if deferred := &w.environment.Deferred; deferred.isCallDeferred(call) {
-		deferred.calls = append(deferred.calls, call)
+		deferred.events = append(deferred.events, deferredEvent{call: new(call)})
 		return w.environment.Meter.Grow(queueEntrySize + types.GetRowMemorySize(call.OldRow) + types.GetRowMemorySize(call.NewRow))
 	}
 	if hasTransitionTables(call.Trigger) {

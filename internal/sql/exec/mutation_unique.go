@@ -27,7 +27,7 @@ func (w *tableWriter) queueKeyChecks(oldRow, row []types.Datum) error {
 		switch deferred := &w.environment.Deferred; {
 		case values == nil || !index.NullsNotDistinct && slices.ContainsFunc(values, types.Datum.IsNull):
 		case deferred.isKeyDeferred(check):
-			deferred.keyChecks = append(deferred.keyChecks, check)
+			deferred.events = append(deferred.events, deferredEvent{keyCheck: new(check)})
 			err = w.environment.Meter.Grow(queueEntrySize + types.GetRowMemorySize(check.values))
 		default:
 			w.queue.keyChecks = append(w.queue.keyChecks, check)

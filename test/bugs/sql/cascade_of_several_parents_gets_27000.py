@@ -1,14 +1,6 @@
-"""A statement that deletes several parent rows fails with 27000 if a child's BEFORE trigger changes a child of another of those parents.
+"""A statement deletes several parent rows, although a child's BEFORE trigger changes a child of another of those parents.
 
-Two lists have one item each, and the items link to each other. A BEFORE DELETE trigger clears the links to the deleted item. "DELETE FROM list"
-fails with 27000. PostgreSQL 17 runs one action query for each parent row, each of which sees the changes of the earlier ones, and succeeds
-in either order of the parents. ON DELETE SET NULL with a BEFORE UPDATE trigger has the same fault. No data is changed.
-
-Promise: docs/writes.md: foreign key actions and triggers have PostgreSQL 17's results; no listed difference covers this.
-Cause: internal/sql/exec/mutation_actions.go, mutationQueue.enforceRemovals calls splitByKey for a child with triggers only if there are
-several searches. With one foreign key, modifyChildren handles the children of all parents under one readAt, and
-tableWriter.checkUnmodified rejects a row that the trigger of another parent's child has written.
-CONTROL=1 deletes each parent in its own statement.
+Promise: docs/writes.md: foreign key actions and triggers have PostgreSQL 17's results. CONTROL=1 deletes each parent in its own statement.
 """
 import psycopg
 

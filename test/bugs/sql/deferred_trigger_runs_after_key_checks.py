@@ -1,13 +1,6 @@
-"""COMMIT runs all deferred key checks before all deferred constraint triggers, whatever their order in the transaction.
+"""COMMIT runs a deferred constraint trigger before a foreign-key check that was queued after it.
 
-A transaction inserts a signup, whose deferred trigger creates the account, and then a profile with a deferred foreign key to that
-account. PostgreSQL 17 fires deferred events in the order in which they were queued, and commits. baltradb checks the foreign key
-first, and fails the COMMIT with 23503 although the final state violates no constraint.
-
-Promise: docs/writes.md: deferrable constraints and constraint triggers have PostgreSQL 17's results.
-Cause: internal/sql/exec/mutation_deferred.go, DeferredChecks keeps keyChecks, checks and calls in separate slices, and
-DeferredChecks.run executes them in that fixed order.
-CONTROL=1 makes the trigger INITIALLY IMMEDIATE.
+Promise: docs/writes.md: deferrable constraints and constraint triggers have PostgreSQL 17's results. CONTROL=1 makes the trigger INITIALLY IMMEDIATE.
 """
 import psycopg
 
