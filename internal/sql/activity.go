@@ -231,7 +231,9 @@ func (c *connection) SignalSession(ctx context.Context, processID int32, isTermi
 		return false, sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied to signal another session with the read-only password")
 	}
 	sessions, unreachableCount := (*Session)(c).askNodes(ctx, sessionRequest{SignaledID: processID, IsTermination: isTermination})
-	if len(sessions) == 0 && unreachableCount > 0 {
+	if len(sessions) == 0 && ctx.Err() != nil {
+		return false, context.Cause(ctx)
+	} else if len(sessions) == 0 && unreachableCount > 0 {
 		return false, sqlstate.Errorf(sqlstate.CannotConnectNow, "the query node of the session with PID %d does not answer", processID)
 	}
 	return len(sessions) > 0, nil

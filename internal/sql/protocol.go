@@ -127,6 +127,10 @@ func (s *Session) Execute(portalName string, options ExecuteOptions) error {
 	if err != nil {
 		return s.Fail(err)
 	}
+	// The messages of COPY cannot precede or enclose its description.
+	if options.Describe && executed.Statement.Node.GetCopyStmt() != nil {
+		options.Describe, s.Output = false, s.options.Client.AppendDescription(s.Output, &Result{})
+	}
 	return s.executePortal(executed, options, time.Time{})
 }
 

@@ -2,11 +2,11 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** If Describe of a portal directly precedes the Execute of a COPY, `NoData` arrives inside the COPY's messages.
+**How it showed.** If Describe of a portal directly precedes the Execute of a COPY, `NoData` arrives inside the COPY's messages.
 
-**Cause,** as read in the code. `handleDescribe` in `internal/pgwire/commands.go` merges the Describe into the following Execute, and `Executor.writeRows` in `internal/sql/command/result.go`
+**Cause.** `handleDescribe` in `internal/pgwire/commands.go` merges the Describe into the following Execute, and `Executor.writeRows` in `internal/sql/command/result.go`
 calls `describeResult` only after the COPY has run.
 
-**Open.** No fix has been tried.
+**Fix.** The description of a `COPY` portal is sent before its execution.
 
-**Test.** The expected failure test/bugs/clients/copy_sends_no_data_late.
+**Tests.** test/bugs/clients/copy_sends_no_data_late.

@@ -1,14 +1,6 @@
-"""If Describe of a portal directly precedes the Execute of a COPY, NoData arrives inside the COPY's messages.
+"""If Describe of a portal directly precedes the Execute of a COPY, NoData precedes the COPY's messages, as in PostgreSQL 17.
 
-For Parse, Bind, Describe, Execute and Sync of COPY TO STDOUT, as PQexecParams sends them, PostgreSQL 17 answers 1 2 n H d d c C Z. baltradb
-answers 1 2 H d d n c C Z, although only CopyData, CopyDone, errors and asynchronous messages can follow CopyOutResponse. For COPY FROM STDIN
-it sends CopyInResponse first, and NoData only after the client's CopyDone. libpq tolerates both orders, and no row is lost. A client that
-matches responses to its messages in order gets a protocol error.
-
-Promise: docs/sql.md: the extended protocol and COPY work.
-Cause: internal/pgwire/commands.go, handleDescribe merges the Describe into the following Execute, and Executor.writeRows in
-internal/sql/command/result.go calls describeResult only after the COPY has run.
-CONTROL=1 sends Flush between Describe and Execute.
+Promise: docs/sql.md: the extended protocol and COPY work. CONTROL=1 sends Flush between Describe and Execute.
 """
 from cluster import IS_CONTROL, Cluster, run_case
 from wire import COPY_DONE, FLUSH, SYNC, WireConnection, encode_bind, encode_describe, encode_execute, encode_message, encode_parse

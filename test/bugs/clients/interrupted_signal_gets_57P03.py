@@ -1,10 +1,6 @@
-"""A statement that reaches statement_timeout inside pg_cancel_backend gets 57P03 "the query node ... does not answer", while all nodes run.
+"""A statement that reaches statement_timeout inside pg_cancel_backend of another query node's session gets 57014.
 
-The signaled session is on another query node. A cancel or termination of the caller has the same cause. 57P03 tells a client that the database is unavailable.
-
-Promise (docs/sql.md, Observing and ending sessions): a statement timeout gives 57014.
-Cause: connection.SignalSession (internal/sql/activity.go) counts a call that the statement's own context has ended as an unreachable node, and
-does not check that context. CONTROL=1 signals a session of the same query node.
+Promise: docs/sql.md, Observing and ending sessions. CONTROL=1 signals a session of the same query node.
 """
 import collections
 
