@@ -116,3 +116,34 @@ func TestOpenDoesNotEvaluateAGuardedCall(t *testing.T) {
 		session.Run("COMMIT")
 	}
 }
+
+func TestOwnerSetsTheSessionAuthorization(t *testing.T) {
+	session := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
+	session.Run(`CREATE ROLE lead; CREATE ROLE developer; CREATE ROLE other; CREATE ROLE stranger; GRANT lead, other TO CURRENT_USER; GRANT developer TO lead;
+		CREATE TABLE notes (id int);
+		CREATE FUNCTION reset_user() RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS 'BEGIN RESET SESSION AUTHORIZATION; END'`)
+	const getUsers = "SELECT session_user || ' ' || current_user"
+	for _, step := range []struct{ statement, expectedCode, expectedUsers string }{
+		{"SET SESSION AUTHORIZATION stranger", "42501", "app app"},
+		{"SET SESSION AUTHORIZATION missing", "22023", "app app"},
+		{"BEGIN; SET SESSION AUTHORIZATION lead; ROLLBACK", "", "app app"},
+		{"BEGIN; SET LOCAL SESSION AUTHORIZATION lead; COMMIT", "", "app app"},
+		{"SET ROLE other; SET SESSION AUTHORIZATION lead", "", "lead lead"},
+		{"TABLE notes", "42501", "lead lead"},
+		{"SELECT reset_user()", "42501", "lead lead"},
+		{"SET ROLE other", "42501", "lead lead"},
+		{"SET ROLE developer; RESET ALL", "", "lead developer"},
+		{"RESET ROLE", "", "lead lead"},
+		{"SET SESSION AUTHORIZATION other", "", "other other"},
+		{"RESET SESSION AUTHORIZATION", "", "app app"},
+		{"SET SESSION AUTHORIZATION lead", "", "lead lead"},
+		{"DISCARD ALL", "", "app app"},
+	} {
+		if step.expectedCode == "" {
+			session.Run(step.statement)
+		} else {
+			require.Equal(t, step.expectedCode, session.TryRun(step.statement), step.statement)
+		}
+		require.Equal(t, step.expectedUsers, session.Run(getUsers), step.statement)
+	}
+}

@@ -74,7 +74,7 @@ func (m *mutationBinder) inferArbiters(clause *pg.InferClause) ([]*catalog.Index
 		}
 		return proof == nil
 	})
-	if len(arbiters) == 0 {
+	if len(arbiters) == 0 && !m.Options.IsValidation {
 		m.location = 0
 		m.Fail(plan.NewMissingArbiterError())
 	}

@@ -1,6 +1,7 @@
 package command
 
 import (
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -27,11 +28,40 @@ func (e *Executor) checkRoleAssignment(name string) error {
 	return err
 }
 
-// assignSessionUser accepts only the user who has logged in. As in PostgreSQL, it resets the role.
+// assignSessionUser accepts the user who has logged in and, from the database's owner, a role that it could set. As in
+// PostgreSQL, it resets the role.
 func (e *Executor) assignSessionUser(name string, isLocal bool) error {
 	e.Runner.Verifier.RecordRoleRead()
-	if name != e.getSessionUserName() {
+	names, loginOID := e.environment.GetRoleNames(), e.Runner.Session.GetLoginRole()
+	if name == names.GetName(loginOID) {
+		return e.assignRoles("", settings.NoRole, isLocal)
+	}
+	e.Runner.BeginQuery()
+	e.environment.CatalogObserver.ReadCatalog()
+	if _, err := names.ResolveSettableRole(loginOID, name); sqlstate.HasCode(err, sqlstate.InvalidParameterValue) {
+		return err
+	} else if err != nil || loginOID != catalog.UserRoleOID {
 		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set session authorization "%s"`, name)
 	}
-	return e.assignSetting(settings.Role, settings.NoRole, isLocal)
+	return e.assignRoles(name, settings.NoRole, isLocal)
+}
+
+// assignRoles sets the fields of settings.Values.WithRoles. sessionUserName has been authorized.
+func (e *Executor) assignRoles(sessionUserName, roleName string, isLocal bool) error {
+	session := &e.Runner.Session
+	if session.HasDefiner() {
+		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `cannot set parameter "session_authorization" within security-definer function`)
+	}
+	current, err := session.GetSettings().WithRoles(sessionUserName, settings.NoRole)
+	lasting := session.GetSessionSettings()
+	if err == nil && !isLocal {
+		lasting, err = lasting.WithRoles(sessionUserName, settings.NoRole)
+	}
+	if err == nil {
+		err = e.Runner.SetSettings(current, lasting)
+	}
+	if err != nil {
+		return err
+	}
+	return e.assignSetting(settings.Role, roleName, isLocal)
 }

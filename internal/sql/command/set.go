@@ -85,8 +85,8 @@ func (e *Executor) resetAllSettings() error {
 func (e *Executor) resetAllButRole() error {
 	session := &e.Runner.Session
 	reset := e.resetSettings.WithCustomNamesOf(session.GetSettings())
-	current, err := reset.With(settings.Role, session.GetSettings().RoleName)
-	lasting, lastingErr := reset.With(settings.Role, session.GetSessionSettings().RoleName)
+	current, err := reset.WithRoles(session.GetSettings().SessionUserName, session.GetSettings().RoleName)
+	lasting, lastingErr := reset.WithRoles(session.GetSessionSettings().SessionUserName, session.GetSessionSettings().RoleName)
 	if err := cmp.Or(err, lastingErr); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (e *Executor) resetSetting(node *pg.VariableSetStmt) error {
 	switch name := settings.NormalizeName(node.Name); name {
 	case settings.SessionAuthorization:
 		// As in PostgreSQL, this implies RESET ROLE.
-		return e.assignSetting(settings.Role, e.resetSettings.RoleName, node.IsLocal)
+		return e.assignRoles("", e.resetSettings.RoleName, node.IsLocal)
 	case settings.TransactionReadOnly, transactionDeferrable, "transaction_isolation":
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, `parameter "%s" cannot be reset`, name)
 	}

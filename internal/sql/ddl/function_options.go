@@ -128,7 +128,7 @@ func (e *executor) checkFunctionBody(function *catalog.Function) error {
 				WithHint("The arguments of the trigger can be accessed through TG_NARGS and TG_ARGV instead.")
 		}
 	}
-	if setting, _ := e.Session.GetSetting("check_function_bodies"); setting == "off" && !function.HasStandardBody {
+	if setting, _ := e.Session.GetSetting("check_function_bodies"); setting == "off" {
 		return nil
 	}
 	values, err := settings.Defaults.WithAssignments(function.Settings)

@@ -31,6 +31,8 @@ type Options struct {
 	IsStoredText bool
 	// HasOpaqueParameters is set in an SQL function, which PostgreSQL plans without the values of its parameters.
 	HasOpaqueParameters bool
+	// IsValidation is set for a plan that never runs, and omits the errors that PostgreSQL reports only at an execution.
+	IsValidation bool
 	// IsCursor is set for a query whose transaction can write between two of its rows.
 	IsCursor bool
 	// LookupSystemFunctions, if set, returns further functions of pg_catalog with the given name.
@@ -53,7 +55,7 @@ type Options struct {
 func (o Options) ForStoredText() Options {
 	return Options{
 		Catalog: o.Catalog, SearchPath: catalog.StoredSearchPath, Meter: o.Meter, ForbidParameters: true, IsStoredText: true,
-		LookupSystemFunctions: o.LookupSystemFunctions, Format1Dependencies: o.Format1Dependencies, Access: o.Access,
+		LookupSystemFunctions: o.LookupSystemFunctions, Format1Dependencies: o.Format1Dependencies, Access: o.Access, IsValidation: o.IsValidation,
 	}
 }
 

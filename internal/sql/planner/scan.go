@@ -56,7 +56,7 @@ func (p *planner) getIndexes(source *plan.Source) []*boundIndex {
 
 // planTable returns the cheapest way to read a stored table.
 func (p *planner) planTable(source *plan.Source, r request) path {
-	if source.Table.Unpopulated {
+	if source.Table.Unpopulated && !p.Options.IsValidation {
 		p.Fail(sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `materialized view "%s" has not been populated`,
 			source.Table.Name).WithHint("Use the REFRESH MATERIALIZED VIEW command."))
 	}

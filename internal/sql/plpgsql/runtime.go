@@ -97,6 +97,7 @@ func CheckFunction(options plan.Options, function *catalog.Function) error {
 	if err != nil || compiled.checkResolved() != nil {
 		return err
 	}
+	options.IsValidation = true
 	return compiled.checkSQLStatements(options)
 }
 

@@ -23,7 +23,7 @@ type definition struct {
 // TransactionReadOnly names the parameter whose value belongs to the transaction, and is not stored in Values.
 const TransactionReadOnly = "transaction_read_only"
 
-// The parameters that name a session's roles. SessionAuthorization is not stored in Values.
+// The parameters that name a session's roles. Values.Get and Values.With do not know SessionAuthorization.
 const (
 	Role                 = "role"
 	SessionAuthorization = "session_authorization"

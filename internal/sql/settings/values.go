@@ -36,6 +36,8 @@ type Values struct {
 	IsReadOnlyByDefault bool
 	// RoleName is the parameter Role. The session resolves and authorizes it in each version of its catalog.
 	RoleName string
+	// SessionUserName is the parameter SessionAuthorization, and empty for the role that has logged in. It is authorized like RoleName.
+	SessionUserName string
 	// RejectsPolicies is set while row_security is off.
 	RejectsPolicies bool
 	// minMessageLevel indexes messageLevels.
@@ -108,6 +110,15 @@ func (v *Values) With(name, text string) (*Values, error) {
 	return &updated, nil
 }
 
+// WithRoles returns a copy of v with the given SessionUserName and RoleName.
+func (v *Values) WithRoles(sessionUserName, roleName string) (*Values, error) {
+	if v.SessionUserName != sessionUserName {
+		v = new(*v)
+		v.SessionUserName = strings.Clone(sessionUserName)
+	}
+	return v.With(Role, roleName)
+}
+
 // WithCustomNamesOf returns v with an empty value for each custom parameter that only other has, as far as they fit.
 func (v *Values) WithCustomNamesOf(other *Values) *Values {
 	if v == other {
@@ -136,6 +147,9 @@ func (v *Values) WithCustomNamesOf(other *Values) *Values {
 
 // HasBuiltinValuesOf reports whether v differs from other at most in custom parameters.
 func (v *Values) HasBuiltinValuesOf(other *Values) bool {
+	if v.SessionUserName != other.SessionUserName {
+		return false
+	}
 	for _, assigned := range []map[string]string{v.assigned, other.assigned} {
 		for name := range assigned {
 			text, _ := v.Get(name)

@@ -10,13 +10,26 @@ import (
 // resolvedRole is the result of the last lookup of the parameter role.
 type resolvedRole struct {
 	name        string
+	sessionOID  catalog.OID
 	catalogHash catalog.Hash
 	oid         catalog.OID
 }
 
 // GetSessionRole implements exec.Identity.
 func (s *SessionState) GetSessionRole() catalog.OID {
-	return cmp.Or(s.loginRoleOID, catalog.UserRoleOID)
+	name := s.current.settings.SessionUserName
+	if name == "" {
+		return s.GetLoginRole()
+	}
+	oid, _ := s.getRoleNames().ResolveSettableRole(s.GetLoginRole(), name)
+	return oid
+}
+
+// GetLoginRole returns the role that has logged in.
+func (s *SessionState) GetLoginRole() catalog.OID { return cmp.Or(s.loginRoleOID, catalog.UserRoleOID) }
+
+func (s *SessionState) getRoleNames() catalog.RoleNames {
+	return catalog.RoleNames{Catalog: s.environment.Catalog, DatabaseName: s.database.Name}
 }
 
 // SetSessionRole precedes the first statement of a login other than the owner's.
@@ -40,7 +53,7 @@ func (s *SessionState) HasDefiner() bool { return s.current.definerOID != 0 }
 
 // ResolveSettableRole returns the role that SET ROLE name selects.
 func (s *SessionState) ResolveSettableRole(name string) (catalog.OID, error) {
-	return catalog.RoleNames{Catalog: s.environment.Catalog, DatabaseName: s.database.Name}.ResolveSettableRole(s.GetSessionRole(), name)
+	return s.getRoleNames().ResolveSettableRole(s.GetSessionRole(), name)
 }
 
 // applyAccess derives environment.Access, and reports whether it has changed. SET ROLE trusts the session's catalog, so the role is
@@ -48,9 +61,9 @@ func (s *SessionState) ResolveSettableRole(name string) (catalog.OID, error) {
 func (s *SessionState) applyAccess() bool {
 	environment, values, roleOID := s.environment, s.current.settings, s.GetSessionRole()
 	if values.RoleName != settings.NoRole {
-		if hash := environment.Catalog.GetHash(); s.role.name != values.RoleName || s.role.catalogHash != hash {
+		if hash := environment.Catalog.GetHash(); s.role.name != values.RoleName || s.role.sessionOID != roleOID || s.role.catalogHash != hash {
 			oid, _ := s.ResolveSettableRole(values.RoleName)
-			s.role = resolvedRole{values.RoleName, hash, oid}
+			s.role = resolvedRole{values.RoleName, roleOID, hash, oid}
 		}
 		roleOID = s.role.oid
 	}

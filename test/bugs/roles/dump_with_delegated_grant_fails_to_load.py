@@ -1,15 +1,7 @@
-"""A dump does not load if a role other than an object's owner has granted a privilege.
+"""A dump loads, with the same grantor, if a role other than an object's owner has granted a privilege.
 
-The role lead has SELECT WITH GRANT OPTION, and grants it to developer. pg_dump writes that grant between SET SESSION AUTHORIZATION lead and
-RESET SESSION AUTHORIZATION. The target's owner has created both roles and granted them to itself, as docs/roles.md says, but the first
-statement fails with 42501. With ON_ERROR_STOP or in one transaction the load fails. Otherwise the owner becomes the grantor, so that a
-later REVOKE ... FROM lead CASCADE leaves developer with the privilege. PostgreSQL needs a superuser here, and baltradb has none.
-
-Promise: docs/roles.md, "Restores, clones and dumps": pg_dump keeps all owners, grants and policies.
-
-Cause: assignSessionUser in internal/sql/command/role.go accepts only the user who has logged in, also from the database's owner.
-
-With CONTROL=1 the owner makes both grants.
+pg_dump writes that grant between SET SESSION AUTHORIZATION and RESET SESSION AUTHORIZATION.
+Promise: docs/roles.md, "Restores, clones and dumps". With CONTROL=1 the owner makes both grants.
 """
 import subprocess
 

@@ -1,14 +1,7 @@
-"""A database cannot load its own pg_dump if a BEGIN ATOMIC or RETURN function has an upsert, reads a materialized view, or writes through INSTEAD OF.
+"""A database loads its own pg_dump if a BEGIN ATOMIC function has an upsert, reads a materialized view, or writes through INSTEAD OF.
 
-pg_dump creates functions before unique constraints, triggers and REFRESH. baltradb rejects the three CREATE FUNCTION statements
-with 42P10, 55000 and 55000, so psql loads the database without the functions and their dependents, and ON_ERROR_STOP or
-pg_restore --single-transaction loads nothing. PostgreSQL 17 loads the same dump.
-
-Promise: docs/operations.md, Back up and restore; docs/schema.md: pg_dump and pg_restore work.
-Cause: internal/sql/ddl/function_options.go, executor.checkFunctionBody checks a standard body despite check_function_bodies = false. Then
-program.checkSQLStatements in internal/sql/plpgsql/sqlfunction.go binds and plans each statement, which includes
-mutationBinder.inferArbiters, mutationBinder.resolveViews and planner.planTable. PostgreSQL only analyzes the body, and does those at the call.
-CONTROL=1 gives the functions quoted bodies.
+pg_dump creates functions before unique constraints, triggers and REFRESH.
+Promise: docs/operations.md, Back up and restore. CONTROL=1 gives the functions quoted bodies.
 """
 import subprocess
 
