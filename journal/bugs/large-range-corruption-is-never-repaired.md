@@ -9,6 +9,6 @@
 **Fix.** The ID stays while the damage is the same. A peer reads its replica once for each ID, and repeats its answer at once, so a confirmation is still at most 60 s old.
 A node whose repair needs more than a copy hands over the affected leaderships.
 
-**Cost.** If all replicas of a range stay corrupt, its leadership moves every 3 s.
+**Tried.** A handover to any voter moved the leadership every few seconds if all replicas were corrupt. A peer that has asked for a repair itself is now passed over.
 
-**Tests.** `TestVerificationMayOutlastInspections`, test/bugs/operations/large_range_corruption_is_never_repaired.
+**Tests.** `TestVerificationMayOutlastInspections`, `TestCorruptReplicasDoNotPassTheLeadershipAround`, test/bugs/operations/large_range_corruption_is_never_repaired.

@@ -167,6 +167,9 @@ func (s *Store) collectSources(affected []*replica) bool {
 		intervalTicks = slowSourceQueryIntervalTicks
 	}
 	for _, r := range affected {
+		if tickCount%slowSourceQueryIntervalTicks == spanCopyTimeoutTicks {
+			s.shedDamagedLeadership(r)
+		}
 		if version, isConfirmed := tracker.confirmedBoundsVersions[r.rangeID]; isConfirmed && version == r.boundsVersion || s.findSpanCopy(r) != nil {
 			continue
 		}
@@ -174,20 +177,18 @@ func (s *Store) collectSources(affected []*replica) bool {
 		if tickCount%intervalTicks == 1 {
 			s.sendSourceQueries(r, tickCount > spanCopyTimeoutTicks)
 		}
-		if tickCount%slowSourceQueryIntervalTicks == spanCopyTimeoutTicks {
-			s.shedDamagedLeadership(r)
-		}
 	}
 	return isComplete
 }
 
-// shedDamagedLeadership lets a peer serve the damaged keys while their repair lasts. It interrupts no snapshot, because the
-// successor may be damaged too, and hand back.
+// shedDamagedLeadership lets a peer serve the damaged keys while their repair lasts. A damaged peer would only hand back, and it
+// sends a query after each inspection.
 func (s *Store) shedDamagedLeadership(r *replica) {
-	if s.checkIdleLeader(r) != nil || slices.ContainsFunc(s.outgoingSnapshots, func(outgoing *outgoingSnapshot) bool { return outgoing.leader == r }) {
+	if s.checkIdleLeader(r) != nil {
 		return
 	}
-	if successor := s.chooseSuccessor(r); successor != 0 {
+	successor := s.chooseSuccessor(r)
+	if peer, hasAsked := r.damagedPeers[successor]; successor != 0 && (!hasAsked || s.tickCount-peer.queryTick > 2*inspectionIntervalTicks) {
 		s.shedLeadership(r, successor)
 	}
 }

@@ -22,7 +22,27 @@ type sourceReader func(r *replica, query sourceQuery) (read func(pebble.Reader) 
 // sourceQueue holds the queries of one kind. Only the first is being read.
 type sourceQueue struct{ queries []sourceQuery }
 
+type damagedPeer struct {
+	// queryTick is the time of its last query.
+	queryTick int
+	// verified is the last query for which the replica was read, and was intact.
+	verified verification
+}
+
+func (r *replica) getDamagedPeer(nodeID kv.NodeID) *damagedPeer {
+	if r.damagedPeers == nil {
+		r.damagedPeers = map[kv.NodeID]*damagedPeer{}
+	}
+	if r.damagedPeers[nodeID] == nil {
+		r.damagedPeers[nodeID] = new(damagedPeer)
+	}
+	return r.damagedPeers[nodeID]
+}
+
 func (s *Store) queueSourceQuery(queue *sourceQueue, query sourceQuery, newReader sourceReader) {
+	if r := s.directory.byID[query.RangeID]; r != nil {
+		r.getDamagedPeer(query.from).queryTick = s.tickCount
+	}
 	if slices.ContainsFunc(queue.queries, func(other sourceQuery) bool { return other.from == query.from && other.RangeID == query.RangeID }) {
 		return
 	}
@@ -69,7 +89,8 @@ func (s *Store) newIntactReader(r *replica, query sourceQuery) (read func(pebble
 	if r.log.GetLastIndex() < query.AppliedIndex || r.boundsVersion < query.BoundsVersion || !isUsable() {
 		return nil, nil
 	}
-	isIntact := r.verifications[query.from] == current
+	peer := r.getDamagedPeer(query.from)
+	isIntact := peer.verified == current
 	read = func(pebble.Reader) (err error) {
 		if !isIntact {
 			isIntact, err = s.config.Engine.VerifySpan(s.lifetime, span)
@@ -77,13 +98,10 @@ func (s *Store) newIntactReader(r *replica, query sourceQuery) (read func(pebble
 		return err
 	}
 	return read, func() {
-		if !isIntact || !isUsable() {
-			return
-		} else if r.verifications == nil {
-			r.verifications = map[kv.NodeID]verification{}
+		if isIntact && isUsable() {
+			peer.verified = current
+			s.sendReplicaReference(query.from, intactAnswerRecord, query.replicaReference)
 		}
-		r.verifications[query.from] = current
-		s.sendReplicaReference(query.from, intactAnswerRecord, query.replicaReference)
 	}
 }
 

@@ -50,8 +50,8 @@ type replica struct {
 
 	// isQuarantined means that the replica's keys are arbitrary. See quarantine.go.
 	isQuarantined bool
-	// verifications holds, for each damaged peer, the last of its queries for which this replica was read.
-	verifications map[kv.NodeID]verification
+	// damagedPeers holds the nodes that have asked this replica for a repair.
+	damagedPeers map[kv.NodeID]*damagedPeer
 
 	isDirty, isDestroyed bool
 	// isActive means that the replica ticks, and isListedActive that Store.active holds it.

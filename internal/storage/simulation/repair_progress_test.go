@@ -67,3 +67,16 @@ func TestNoInstallationStartsWhileAPatchIsDue(t *testing.T) {
 	c.waitUntil(installationDuration, "the table is patched", func() bool { return corrupt.store.GetPatchCount() > 0 })
 	c.checkRepair()
 }
+
+// The other databases of the range would pay for each transfer.
+func TestCorruptReplicasDoNotPassTheLeadershipAround(t *testing.T) {
+	c := newFilledCluster(t, 3)
+	for _, n := range c.nodes {
+		n.corruptAndReadRow(corruptRowIndex)
+	}
+	c.runFor(5 * time.Second)
+	_, expected := c.waitForLeader(makeCounterKey(0))
+	c.runFor(3 * time.Minute)
+	_, status := c.waitForLeader(makeCounterKey(0))
+	require.Equal(t, expected.Term, status.Term)
+}
