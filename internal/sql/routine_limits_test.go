@@ -69,14 +69,18 @@ func TestFunctionResultDoesNotRetainItsSource(t *testing.T) {
 	connection.Run(`CREATE FUNCTION get_title(n int) RETURNS text STABLE LANGUAGE plpgsql
 			AS $$ BEGIN RETURN split_part(n || ' ' || repeat('x', 4 << 20), ' ', 1); END $$;
 		CREATE FUNCTION list_titles() RETURNS SETOF text LANGUAGE plpgsql
-			AS $$ BEGIN FOR n IN 1..60 LOOP RETURN NEXT split_part(n || ' ' || repeat('x', 4 << 20), ' ', 1); END LOOP; END $$`)
+			AS $$ BEGIN FOR n IN 1..60 LOOP RETURN NEXT split_part(n || ' ' || repeat('x', 4 << 20), ' ', 1); END LOOP; END $$;
+		CREATE FUNCTION open_title(n int) RETURNS refcursor LANGUAGE plpgsql AS $$
+			DECLARE report text := n || ' ' || repeat('x', 4 << 20); title text := split_part(report, ' ', 1); titles refcursor;
+			BEGIN OPEN titles FOR SELECT title, now(); RETURN titles; END $$`)
 	getHeapSize := func() int {
 		var statistics runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&statistics)
 		return int(statistics.HeapAlloc)
 	}
-	for _, cursor := range []string{"SELECT get_title(n) FROM generate_series(1, 100) n; MOVE 60 titles", "SELECT * FROM list_titles(); MOVE titles"} {
+	for _, cursor := range []string{"SELECT get_title(n) FROM generate_series(1, 100) n; MOVE 60 titles", "SELECT * FROM list_titles(); MOVE titles",
+		"SELECT open_title(n) FROM generate_series(1, 60) n; MOVE ALL titles"} {
 		startSize := getHeapSize()
 		connection.Run("BEGIN; DECLARE titles CURSOR FOR " + cursor)
 		require.Less(t, getHeapSize()-startSize, sourceSize*rowCount/2, cursor)
@@ -88,4 +92,16 @@ func TestStableLoopOverLargeRowsFitsInTheQueryMemory(t *testing.T) {
 	connection := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: smallNodeLimit}).CreateDatabase("shop"))
 	connection.Run(`BEGIN; DO $$ DECLARE body text; BEGIN
 		FOR body IN SELECT repeat('x', 300000) || n || now() FROM generate_series(1, 70) n LOOP END LOOP; END $$; COMMIT`)
+}
+
+func TestOpenCursorIsChargedForItsParameters(t *testing.T) {
+	connection := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: smallNodeLimit}).CreateDatabase("shop"))
+	connection.Run(`CREATE FUNCTION open_titles(title_length int) RETURNS refcursor LANGUAGE plpgsql AS $$
+		DECLARE report text := repeat('x', 500000); title text := left(report, title_length); titles refcursor;
+		BEGIN OPEN titles FOR SELECT title, now(); RETURN titles; END $$`)
+	connection.Run("BEGIN")
+	for range 40 {
+		connection.Run("SELECT open_titles(10)")
+	}
+	requireMemoryRefusal(t, 40, func(int) string { return connection.TryRun("SELECT open_titles(500000)") })
 }

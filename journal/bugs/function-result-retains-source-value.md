@@ -6,8 +6,8 @@
 
 **Cause.** A result was charged its own length, but shared the memory of its source, whose charge ended with the call.
 
-**Fix.** `callUserFunction`, `RETURN NEXT`, `RETURN QUERY` and a loop's buffer copy their values.
+**Fix.** `callUserFunction`, `RETURN NEXT`, `RETURN QUERY` and a loop's buffer copy their values. A cursor of `OPEN` retained the routine's variables in the same way, so it keeps charged copies of those that it uses.
 
-**Cost.** One copy of each result.
+**Cost.** One copy of each result, and of the parameters of such a cursor.
 
-**Tests.** `TestFunctionResultDoesNotRetainItsSource`, containment/memoized_result_retains_source_value and containment/cursor_row_retains_source_value.
+**Tests.** `TestFunctionResultDoesNotRetainItsSource`, `TestOpenCursorIsChargedForItsParameters`, containment/memoized_result_retains_source_value and containment/cursor_row_retains_source_value.

@@ -151,6 +151,9 @@ func (c *Cursor) SetLiteralTime(timestamp int64) { c.literalTime = timestamp }
 // SetLiteralPath sets, before the first Next, the search path with which the statement was bound.
 func (c *Cursor) SetLiteralPath(path catalog.SearchPath) { c.literalPath = path }
 
+// ChargeParameters reserves the memory of the parameters until Close.
+func (c *Cursor) ChargeParameters() error { return c.reserve(types.GetRowMemorySize(c.parameters)) }
+
 // SetRowGoal announces, before the first Next, that the caller is likely to stop after rowCount rows.
 func (c *Cursor) SetRowGoal(rowCount int) { c.rowGoal = rowCount }
 

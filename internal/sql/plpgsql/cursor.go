@@ -132,7 +132,22 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 func (f *frame) createCursor(name string, planned *query, parameters []types.Datum) (string, error) {
 	isVolatile := planned.Volatility == builtins.Volatile
 	readsSession := !isVolatile && planned.CallsSessionFunctions() && !planned.ReadsSystemRelation()
-	start := func() (*exec.Cursor, error) { return f.startQuery(planned, parameters) }
+	var copies []types.Datum
+	// start begins an execution that can outlive the routine's variables. The first one is charged for the copies that all share.
+	start := func() (*exec.Cursor, error) {
+		if copies != nil {
+			return f.startQuery(planned, copies)
+		}
+		copies = planned.copyParameters(parameters)
+		rows, err := f.startQuery(planned, copies)
+		if err != nil {
+			return nil, err
+		} else if err := rows.ChargeParameters(); err != nil {
+			rows.Close()
+			return nil, err
+		}
+		return rows, nil
+	}
 	if (isVolatile || readsSession) && !planned.ModifiesData {
 		rows, err := start()
 		if err != nil {
@@ -145,6 +160,17 @@ func (f *frame) createCursor(name string, planned *query, parameters []types.Dat
 		_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
 		return err
 	}, start)
+}
+
+// copyParameters returns deep copies of the parameters that q uses, and NULL for the others.
+func (q *query) copyParameters(parameters []types.Datum) []types.Datum {
+	copies := make([]types.Datum, len(q.ParameterTypes))
+	for index, parameterType := range q.ParameterTypes {
+		if parameterType != nil {
+			copies[index] = parameters[index].Clone()
+		}
+	}
+	return copies
 }
 
 func (f *frame) getCursorName(slot int) (string, error) {
