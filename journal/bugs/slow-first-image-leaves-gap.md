@@ -17,4 +17,4 @@ the record that a checkpoint has for them, and checkpoints keep them. `backup re
 
 **Limit.** A gap remains if the image starts after its version has expired, if its changes exceed the database's size and 1 GiB, or if their upload at its end takes over 10 minutes.
 
-**Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap.
+**Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap and restore_omits_clone_without_image.
