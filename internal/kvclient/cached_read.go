@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
@@ -48,10 +49,21 @@ func (s CacheSource) CallHome(ctx context.Context, request *message.Request, res
 	return d.client.send(ctx, d.prefix, request, response)
 }
 
+// recentSnapshotInterval is how long the cache's version counts as recent after home has advanced it.
+const recentSnapshotInterval = 10 * time.Second
+
+// tryRenewRecentSnapshot reports true once per recentSnapshotInterval. The caller then reads at home.
+func (d *database) tryRenewRecentSnapshot() bool {
+	now, expiresAt := d.client.runtime.Now(), d.recentSnapshotExpiresAt.Load()
+	return int64(now) >= expiresAt && d.recentSnapshotExpiresAt.CompareAndSwap(expiresAt, int64(now+recentSnapshotInterval))
+}
+
 // readFromCache answers a plain read of a database in one range, or returns false if home must.
 func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *message.Response) (isAnswered bool, err error) {
 	cache, target := t.database.cache, CacheTarget{Snapshot: t.snapshot, SchemaVersion: t.schemaVersion}
 	if cache == nil || t.lease != nil || t.dependency != 0 || t.schemaVersion == 0 || body.SeenAt != 0 || !cache.Covers(target) {
+		return false, nil
+	} else if body.NeedsRecentSnapshot && t.database.tryRenewRecentSnapshot() {
 		return false, nil
 	}
 	// Other requests than a freshness check can confirm a query without testing the table locks.

@@ -27,6 +27,8 @@ type database struct {
 	knownVersion atomic.Uint64
 	// knownVersionExpiresAt is the time from which knownVersion is too old for a commit.
 	knownVersionExpiresAt atomic.Int64
+	// recentSnapshotExpiresAt is the time from which a read with message.Read.NeedsRecentSnapshot must not use the cache.
+	recentSnapshotExpiresAt atomic.Int64
 	// contendedIndexes is the last message.Response.ContendedIndexes.
 	contendedIndexes atomic.Uint64
 	budget           budgetState

@@ -225,6 +225,7 @@ func (c *readCall) readRange(ctx context.Context, destination target, reads []kv
 	body, isOneRange := &t.readBody, destination.bounds.ContainsSpan(keys.RelativeSpan)
 	request := message.Request{Body: body, Flags: t.getReadFlags(), Snapshot: t.snapshot}
 	body.WaitsForAccess = (t.snapshot == 0 || t.locks.hasLostReadLocks) && !t.locks.statement.IsReadOnly && !t.locks.checksAccess
+	body.NeedsRecentSnapshot = t.snapshot == 0 && t.locks.statement.IsReadOnly && t.locks.isInteractive()
 	if t.hasConfirmedSnapshot() && isOneRange {
 		request.Flags |= message.FlagSkipConfirm
 	}

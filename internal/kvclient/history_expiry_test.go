@@ -7,6 +7,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -33,5 +34,29 @@ func TestReclaimedIncarnationSparesTheSnapshotsOfItsLaterNeighbors(t *testing.T)
 			require.NoError(t, err)
 			require.EqualValues(t, 1, number)
 		})
+	}
+}
+
+func TestSnapshotOfAnIdleRangeOutlastsItsMerge(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	idle, neighbor := cluster.AddDatabase("idle"), cluster.AddDatabase("neighbor")
+	for _, name := range []string{"idle", "neighbor"} {
+		cluster.SplitDatabase(name, makeKey(1000))
+	}
+	require.NoError(t, runImplicit(idle, func(txn kv.Txn) error { return loadRows(txn, 10) }))
+	expireHistory := func() {
+		cluster.Server.RaiseHistoryFloor(uint64(cluster.Server.GetVersionClock())/uint64(mvcc.EpochDuration.Microseconds()) + 2)
+	}
+	expireHistory()
+	putKey(t, neighbor, 0, encodeNumber(1))
+	expireHistory()
+	reader := beginTxn(idle, true)
+	defer reader.Rollback()
+	reader.DescribeStatement(kv.Statement{IsReadOnly: true})
+	for range 2 {
+		pairs, err := scanAll(reader, kv.Read{Start: makeKey(0), End: makeKey(10)}, kv.ReadOptions{})
+		require.NoError(t, err)
+		require.Len(t, pairs, 10)
+		cluster.MergeAll()
 	}
 }

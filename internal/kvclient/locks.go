@@ -93,6 +93,7 @@ func (l *lockState) hold(locks ...message.Lock) {
 
 // forgetTokens follows a loss of the locks.
 func (t *txn) forgetTokens() {
+	t.locks.abandonValidation()
 	t.locks.token, t.locks.lockedScans = 0, nil
 	t.sequences.forgetLocks()
 }
@@ -193,6 +194,7 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 // recoverLocks requests all of the transaction's locks, and verifies that what they protect still holds.
 func (t *txn) recoverLocks(ctx context.Context, mode kv.LockMode) error {
 	l, locker := &t.locks, t.makeLocker(mode)
+	locker.IsSpeculative = l.policy == policyValidating
 	locker.SkipsAdmission, locker.Locks = true, t.appendReadLocks(slices.Concat(l.held.locks, l.deferred.locks), t.reads.checks)
 	var response message.Response
 	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{IsRecovery: true}, Locker: locker, Snapshot: t.snapshot}, &response); err != nil {

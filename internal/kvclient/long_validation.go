@@ -1,14 +1,13 @@
 package kvclient
 
 import (
-	"cmp"
 	"context"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/invariants"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // The backup cannot pass the version of an undecided commit, so a long validation at that version holds back every commit of the
@@ -17,8 +16,8 @@ import (
 const (
 	// minLongValidationCost is the storage work from which a validation may delay the backup beyond its promised lag.
 	minLongValidationCost = admission.Cost(time.Second)
-	// validationLockTimeout is below the wait after which an idle holder fails a request.
-	validationLockTimeout = time.Second
+	// minValidationLockTimeout exceeds the wait of a request with message.Locker.IsSpeculative.
+	minValidationLockTimeout = 2 * time.Second
 )
 
 // needsLongValidation relies on a validation repeating at most the reads of the transaction.
@@ -29,20 +28,31 @@ func (t *txn) needsLongValidation() bool {
 // validateUnderLocks locks and verifies the reads. The transaction stays unprotected if a block keeps an uncommitted write of
 // what it has read, because its commit may precede that block.
 func (t *txn) validateUnderLocks(ctx context.Context) error {
-	l, timeout := &t.locks, t.locks.timeout
+	l, mode := &t.locks, kv.LockWait
 	l.apply(eventStartValidation)
-	l.timeout = min(cmp.Or(timeout, validationLockTimeout), validationLockTimeout)
-	err := t.prepareLocks(ctx, true)
-	l.timeout = timeout
-	if err == nil {
+	if !l.needsReadLocks() {
+		l.abandonValidation()
 		return nil
+	} else if l.timeout > 0 && l.timeout < minValidationLockTimeout {
+		mode = kv.LockNoWait
 	}
-	l.apply(eventAbandonValidation)
-	if sqlstate.HasCode(err, sqlstate.LockNotAvailable) {
+	err := t.recoverLocks(ctx, mode)
+	if err != nil {
+		l.abandonValidation()
+	}
+	if hasStatus(err, message.StatusLockUnavailable) {
 		return nil
 	} else if hasStatus(err, message.StatusConflict) {
 		// The next execution is optimistic, and must not make writers wait.
 		t.releaseStatementLocks()
 	}
 	return err
+}
+
+// abandonValidation makes a transaction optimistic again, so that no later read waits for a lock.
+func (l *lockState) abandonValidation() {
+	if l.policy == policyValidating {
+		l.apply(eventAbandonValidation)
+		l.token = 0
+	}
 }

@@ -275,6 +275,7 @@ func (t *txn) RestartStatement(ctx context.Context) error {
 		return kv.ErrConflict
 	}
 	t.discardWrites(t.statementStart)
+	t.locks.abandonValidation()
 	if t.locks.hasLostFreeze {
 		return kv.ErrConflict
 	}

@@ -148,6 +148,9 @@ type Locker struct {
 	SkipsAdmission bool
 	// IsNoWait fails the request with StatusLockUnavailable in place of a wait for another transaction's lock.
 	IsNoWait bool
+	// IsSpeculative is set if the transaction can commit without the requested locks. The request then fails with
+	// StatusLockUnavailable after about a second, and terminates no idle holder.
+	IsSpeculative bool
 	// PrecedesRowLock is set if the statement locks the rows that the request reads.
 	PrecedesRowLock bool
 	// HasCheckedKeys follows StatusIdleHolder, if no other transaction has locked a key that a bulk write of Locks stands for.
@@ -187,6 +190,7 @@ func codeLocker(c *coder, locker *Locker) {
 	codeBool(c, 19, &locker.PrecedesRowLock)
 	codeBool(c, 20, &locker.HasCheckedKeys)
 	codeBool(c, 21, &locker.HasShownSequenceValue)
+	codeBool(c, 22, &locker.IsSpeculative)
 }
 
 // Acquire does nothing but apply Request.Locker. It returns a snapshot at which the locks were held, and in

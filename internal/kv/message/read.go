@@ -23,6 +23,8 @@ type Read struct {
 	SeenAt kv.Version
 	// SkipsPages keeps a scan that will not be repeated out of the scan cache.
 	SkipsPages bool
+	// NeedsRecentSnapshot asks for a snapshot that outlasts a merge of an idle range. A node may ignore it.
+	NeedsRecentSnapshot bool
 
 	// The remaining fields require Request.Locker, and a database that is one range.
 	Lock kv.LockMode
@@ -55,6 +57,7 @@ func (b *Read) codeFields(c *coder) {
 	codeBytes(c, 13, &b.KeyPredicate)
 	codeSpans(c, 15, &b.MigrationSpans)
 	codeBool(c, 16, &b.SkipsPages)
+	codeBool(c, 17, &b.NeedsRecentSnapshot)
 }
 
 // CheckConditions verifies the conditions of a statement before its transaction commits. At home it returns a

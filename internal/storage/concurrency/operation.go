@@ -63,6 +63,8 @@ type operation struct {
 	isDeclined bool
 	// awaitsRequiredKeys is set once a message.CheckConditions has found a key that is only proposed.
 	awaitsRequiredKeys bool
+	// hasAwaitedVersion is set by advanceIdleVersionLocked.
+	hasAwaitedVersion bool
 }
 
 func (o *operation) hasTrait(trait traits) bool {

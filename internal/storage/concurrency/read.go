@@ -25,6 +25,11 @@ func (a *attempt) read(body *message.Read) (err error) {
 	if err := a.checkThreshold(); err != nil {
 		return err
 	}
+	if body.NeedsRecentSnapshot && a.request.Snapshot == 0 {
+		if err := a.withLock(a.advanceIdleVersionLocked); err != nil {
+			return err
+		}
+	}
 	if a.hasLocker() {
 		err = a.readAndLock(body)
 	} else {

@@ -37,6 +37,8 @@ type view struct {
 	header *kv.Header
 	// headerBarrier is set from when a change of the header takes its version until it is applied or aborted.
 	headerBarrier *waitQueue
+	// versionWaiters is set while a command of advanceIdleVersionLocked is in flight.
+	versionWaiters *waitQueue
 	// isDeleting is set from the proposal of a deletion until that of a creation.
 	isDeleting bool
 	// lifecycleToken is the current message.LifecycleFence.Token, or zero. tokenWaiters are the reads that let it be used.

@@ -31,6 +31,8 @@ func (t *Table) Tick(now time.Duration) {
 		case pending == nil:
 		case waiter.expiresAt <= now:
 			t.end(waiter)
+		case waiter.locker.IsSpeculative && now-pending.since >= optionalWaitTimeout:
+			t.finishRequest(waiter, Unavailable)
 		case waiter.locker.IsOptional && !pending.isAdmission() && now-pending.since >= t.getOptionalWaitTimeout(waiter, now) &&
 			!t.statistics.expectsWrite(waiter) && !t.hasExplicitBlocker(waiter):
 			t.decline(waiter)
@@ -102,7 +104,7 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 		return true
 	case held.reason == predictedConflict:
 		return !expectsWrite || idleTime >= IdleWaitTimeout
-	case held.reason == explicitConflict || idleTime < IdleWaitTimeout:
+	case held.reason == explicitConflict || idleTime < IdleWaitTimeout || waiter.locker.IsSpeculative:
 	case now-waiter.request.since < LeaseDuration && !waiter.locker.HasCheckedKeys && slices.ContainsFunc(holder.locks, (*lock).standsForKeys):
 		// The holder's heartbeats have yet to tell whether it has used the key.
 	case idleTime >= TerminationTimeout && !waiter.hasUncheckedKeys:

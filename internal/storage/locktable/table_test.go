@@ -240,6 +240,18 @@ func TestWaitForAnEscalatedRowLockEndsOnlyIfThatIsUnused(t *testing.T) {
 	require.Equal(t, IdleHolder, updater.poll())
 }
 
+func TestSpeculativeRequestEndsAndSparesAnIdleHolder(t *testing.T) {
+	f := newFixture(t)
+	idle, waiter := f.begin(), f.begin()
+	require.Equal(t, Granted, idle.acquire(makeLock(message.ModeWrite, 1)))
+	f.advance(TerminationTimeout)
+	waiter.locker.IsSpeculative = true
+	require.Equal(t, Waiting, waiter.acquire(tableRead))
+	f.advance(optionalWaitTimeout)
+	require.Equal(t, Unavailable, waiter.poll())
+	require.False(t, f.Find(idle.id).IsTerminated())
+}
+
 func TestWaitBehindASpanEndsOnlyForAnUnusedKey(t *testing.T) {
 	for _, mode := range []message.LockMode{message.ModeRow, message.ModeWrite} {
 		f := newFixture(t)

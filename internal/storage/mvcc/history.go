@@ -85,6 +85,11 @@ func appendValue(buffer []byte, engine *pebble.DB, storedKey []byte) ([]byte, er
 // Now returns the version clock.
 func (h *History) Now() kv.Version { return kv.Version(h.offset.Load() + h.clock.Now().Microseconds()) }
 
+// IsInCurrentEpoch reports whether the history of every write above version is retained for a whole retention period from now.
+func (h *History) IsInCurrentEpoch(version kv.Version) bool {
+	return getEpoch(version) >= getEpoch(h.Now())
+}
+
 // Observe advances the version clock to at least version.
 func (h *History) Observe(version kv.Version) {
 	required := int64(version) - h.clock.Now().Microseconds()

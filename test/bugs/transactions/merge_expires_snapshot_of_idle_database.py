@@ -1,13 +1,7 @@
-"""A READ ONLY block that is seconds old gets 40001 when its idle range merges with a neighbor. No row has changed, and no node fails.
+"""A READ ONLY block keeps its snapshot when its idle range merges with a neighbor whose writes have expired from the history.
 
-docs/sql.md (Transactions) promises that such a block keeps its rows for at least 10 minutes, and allows 40001 only for an older
-snapshot of data that has changed. docs/transactions.md (Locks) says that blocks notice only a delay at a merge. pg_dump uses such a block,
-with COPY, after which no replay can hide the conflict.
-
-Cause: a snapshot is its range's highest applied version, which is old if the range is idle. Server.MergeStates in
-internal/storage/concurrency/server.go adds the neighbor's watermarks. If the neighbor was written after that version, in an epoch that has
-expired, Watermarks.AppendEpochsAfter lists that epoch. loadView raises deletedAt to the merged version, so every scan consults it, and
-Reader.Close returns StatusTooOld.
+docs/sql.md (Transactions) promises that such a block keeps its rows for at least 10 minutes. pg_dump uses such a block, with COPY, after
+which no replay can hide a conflict.
 
 All settings are the defaults: the neighbor is isolated as a hot database is, and merges a minute after that ends.
 Takes 15 minutes, because history must expire first. With CONTROL=1, each idle database is written once before its block.
