@@ -20,7 +20,8 @@ func (p *planner) planRepair(led *ledRange) *action {
 			return &action{kind: actionChangeReplicas, source: replica.NodeID, reason: reasonRequired}
 		}
 	}
-	if p.getHealth(p.localID) != healthAvailable {
+	// With a slow log, the store itself hands over, and only to a faster follower.
+	if p.getHealth(p.localID) != healthAvailable && (!p.hasSlowLog || !p.isOnlyDegraded(p.localID)) {
 		if planned := p.planHandover(led); planned != nil {
 			return planned
 		}

@@ -118,11 +118,16 @@ func (s *Store) shedLeadership(r *replica, successor kv.NodeID) {
 	}})
 }
 
-// chooseSuccessor returns a random voter that has caught up and is not slow, or zero.
+// chooseSuccessor returns a random voter that has caught up and is not slow, or zero. A slow write counts at once, because disks that
+// slow down together report that at different ticks.
 func (s *Store) chooseSuccessor(r *replica) (successor kv.NodeID) {
 	candidateCount := 0
 	for _, member := range listVoters(r.descriptor) {
-		if member.ReplicaID != r.id && !s.isNodeSlow(member.NodeID) && s.getFollowerStatus(r, member).IsCaughtUp {
+		if member.ReplicaID == r.id {
+			continue
+		}
+		hasSlowWrite := time.Duration(s.getPeer(member.NodeID).writeTickCount)*tickInterval > maxDelay
+		if !hasSlowWrite && !s.isNodeSlow(member.NodeID) && s.getFollowerStatus(r, member).IsCaughtUp {
 			if candidateCount++; s.random.IntN(candidateCount) == 0 {
 				successor = member.NodeID
 			}

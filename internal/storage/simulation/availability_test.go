@@ -127,6 +127,7 @@ func TestRequiredVoterServesThroughStalledWrites(t *testing.T) {
 func TestLeaderServesThroughAStallAmongSlowDisks(t *testing.T) {
 	c := newQuiescentCluster(t, 3, 1)
 	leader := c.slowDownLogs(700 * time.Millisecond)
+	require.Equal(t, c.nodes[0].id, leader.id, "the first node that becomes slow hands nothing to the others")
 	leader.extraLogWriteDelay = 2100 * time.Millisecond
 	require.False(t, c.runUntil(10*time.Second, func() bool { return !leader.store.IsServing() }))
 	leader.stallLog()
