@@ -2,6 +2,7 @@ package sql_test
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -132,5 +133,38 @@ func TestWriteOfAnOmittedRowDoesNotLockThePartialIndex(t *testing.T) {
 		second.Run("INSERT INTO account VALUES (4, 'd', 1)")
 		first.Run("COMMIT")
 		require.Equal(t, "0", first.Run("SELECT count(*) FROM baltradb_check_indexes()"))
+	})
+}
+
+func TestBulkWritesReadOldEntriesInBatches(t *testing.T) {
+	runWithAndWithoutEntryLists(t, func(t *testing.T, url string) {
+		session := sqltest.Connect(t, url)
+		session.Run(`CREATE FUNCTION fold_name(name text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
+			CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+			CREATE TABLE list (id int PRIMARY KEY); INSERT INTO list VALUES (1);
+			CREATE TABLE item (id int PRIMARY KEY, list_id int REFERENCES list ON DELETE CASCADE, name text);
+			CREATE UNIQUE INDEX ON item (fold_name(name)); CREATE INDEX ON item USING gin ((ARRAY[fold_name(name), name]));
+			INSERT INTO item SELECT id, 1, 'Name ' || id FROM generate_series(1, 2000) id`)
+		for _, statement := range []string{
+			"UPDATE item SET name = name || 'a'",
+			"MERGE INTO item USING generate_series(1, 2200) n ON id = n WHEN MATCHED THEN UPDATE SET name = n WHEN NOT MATCHED THEN INSERT VALUES (n, 1, n)",
+			"CREATE TRIGGER keep_row BEFORE UPDATE ON item FOR EACH ROW EXECUTE FUNCTION keep_row()",
+			"UPDATE item SET id = -id, name = name || 'b'",
+			"DELETE FROM item WHERE id % 2 = 0",
+			"DELETE FROM list",
+		} {
+			if strings.HasPrefix(statement, "CREATE") {
+				session.Run(statement)
+				continue
+			}
+			results, err := session.Exec(t.Context(), "EXPLAIN ANALYZE "+statement).ReadAll()
+			require.NoError(t, err)
+			roundTripCount := -1
+			for _, row := range results[0].Rows {
+				_, _ = fmt.Sscanf(string(row[0]), "Round Trips: %d", &roundTripCount)
+			}
+			require.True(t, roundTripCount > 0 && roundTripCount < 200, "%s took %d round trips", statement, roundTripCount)
+			require.Equal(t, "0", session.Run("SELECT count(*) FROM baltradb_check_indexes()"), statement)
+		}
 	})
 }

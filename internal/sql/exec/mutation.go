@@ -3,6 +3,7 @@ package exec
 import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -162,6 +163,8 @@ type modifyOperator struct {
 	mutationOperator
 	node    *plan.Modify
 	actions []compiledAction
+	// followingRows is nil unless the input is read ahead.
+	followingRows table.StoredRows
 }
 
 type compiledAction struct {
@@ -174,6 +177,9 @@ func (e *execution) buildModify(node *plan.Modify) operator {
 	o := &modifyOperator{node: node}
 	e.initializeMutation(&o.mutationOperator, &node.MutationBase)
 	e.mutations.changedRows.canRepeat = e.mutations.changedRows.canRepeat || node.IsJoined
+	if lookahead, isReadAhead := node.Input.(*plan.Lookahead); isReadAhead {
+		o.followingRows = e.getLookahead(lookahead).iterateFollowingRows(node.KeyColumn, node.ValueColumn)
+	}
 	for i := range node.Actions {
 		action := &node.Actions[i]
 		o.actions = append(o.actions, compiledAction{action, e.compile(action.Condition), e.compileAssignments(&action.Assignments, node.Target.Table)})
@@ -261,7 +267,7 @@ func (o *modifyOperator) changeStoredRow(action *compiledAction) (bool, error) {
 		e.loadRegisters(o.oldRow, o.node.ViewColumns)
 		return o.changeRow(action, storedRow{values: o.oldRow})
 	}
-	old := storedRow{key: e.registers[o.node.KeyColumn].GetBytes(), values: o.oldRow, readAt: e.savepoint}
+	old := storedRow{key: e.registers[o.node.KeyColumn].GetBytes(), values: o.oldRow, readAt: e.savepoint, following: o.followingRows}
 	// As in PostgreSQL, only the first change of a row in one statement takes effect.
 	if changed := e.mutations.changedRows; (changed.canRepeat || changed.runsUserCode) && e.environment.Txn.IsWrittenSince(old.key, e.savepoint) {
 		switch {

@@ -205,11 +205,20 @@ func (q *mutationQueue) modifyChildren(search *childSearch) error {
 	}
 	width := len(reference.Child.Columns)
 	oldRow, newRow := make([]types.Datum, width), make([]types.Datum, width)
+	remaining := search.children
+	visitRemaining := func(visit func(key, value []byte) bool) {
+		for _, child := range remaining {
+			if !visit(child.key, child.value) {
+				return
+			}
+		}
+	}
 	for _, child := range search.children {
+		remaining = remaining[1:]
 		if err := writer.target.Decoder.Decode(child.value, oldRow); err != nil {
 			return err
 		}
-		old := storedRow{child.key, oldRow, search.readAt}
+		old := storedRow{child.key, oldRow, search.readAt, visitRemaining}
 		if event == catalog.TriggerOnDelete {
 			_, err = writer.deleteRow(old)
 		} else {

@@ -58,6 +58,8 @@ type storedRow struct {
 	values []types.Datum
 	// readAt is a savepoint that no write of the row precedes unseen.
 	readAt kv.Savepoint
+	// following is table.Writer.FollowingRows.
+	following table.StoredRows
 }
 
 func newTableWriter(queue *mutationQueue, target *plan.WritableTable) (*tableWriter, error) {
@@ -341,6 +343,7 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 	}
 	w.recordRowChange(old.key)
 	mayHavePendingCheck := len(w.target.Outbound) > 0 && w.environment.Txn.IsWrittenSince(old.key, 1)
+	w.rows.FollowingRows = old.following
 	rowKey, err := w.rows.UpdateRow(w.environment.StatementContext, w.environment.Txn, old.key, old.values, row)
 	if err != nil {
 		return false, err
@@ -378,6 +381,7 @@ func (w *tableWriter) deleteRow(old storedRow) (bool, error) {
 		return false, err
 	}
 	w.recordRowChange(old.key)
+	w.rows.FollowingRows = old.following
 	if err := w.rows.DeleteRow(w.environment.StatementContext, w.environment.Txn, old.key, old.values); err != nil {
 		return false, err
 	}

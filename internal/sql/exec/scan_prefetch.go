@@ -1,10 +1,13 @@
 package exec
 
 import (
+	"slices"
+
 	"bytes"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -39,6 +42,18 @@ func (o *lookahead) next() (bool, error) {
 		}
 	}
 	return true, nil
+}
+
+// iterateFollowingRows yields the stored rows in keyColumn and valueColumn of the batch's rows after the current one.
+func (o *lookahead) iterateFollowingRows(keyColumn, valueColumn plan.ColumnID) table.StoredRows {
+	keyIndex, valueIndex := slices.Index(o.columns, keyColumn), slices.Index(o.columns, valueColumn)
+	return func(visit func(key, value []byte) bool) {
+		for position := o.position; position < o.rows.rowCount; position++ {
+			if row := o.rows.getRow(position); !row[keyIndex].IsNull() && !visit(row[keyIndex].GetBytes(), row[valueIndex].GetBytes()) {
+				return
+			}
+		}
+	}
 }
 
 // prefetcher serves the first request of a correlated scan for all the rows of a lookahead's batch in one round trip.

@@ -56,6 +56,8 @@ func (p *planner) finishNode(node plan.Node, needed *plan.ColumnSet) {
 		}
 	case *plan.Lookahead:
 		n.Columns = listNeededOutputs(n.Input, *needed)
+	case *plan.Modify:
+		p.addWriteLookahead(n)
 	}
 	addPrefetchHints(node)
 	addLookahead(node)

@@ -1,6 +1,9 @@
 package planner
 
 import (
+	"slices"
+
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 )
 
@@ -45,6 +48,18 @@ func addLookahead(node plan.Node) {
 	})
 	if lookahead != nil {
 		*input = lookahead
+	}
+}
+
+// addWriteLookahead puts a Lookahead over the input of node if its writer reads the old entries of each row, so that those reads
+// can be batched. A filter must not run before a trigger's change of settings.
+func (p *planner) addWriteLookahead(node *plan.Modify) {
+	readsEntries := slices.ContainsFunc(node.Target.Table.Indexes, func(index *catalog.Index) bool { return index.EntryListID != 0 })
+	for _, expression := range node.Target.IndexExpressions {
+		readsEntries = readsEntries || expression.CallsUserFunctions
+	}
+	if readsEntries && node.KeyColumn != 0 && !p.CanChangeSettings && !yieldsOneRow(node.Input) {
+		node.Input = &plan.Lookahead{Input: node.Input}
 	}
 }
 

@@ -3,7 +3,6 @@ package table
 import (
 	"bytes"
 	"context"
-	"slices"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
@@ -18,13 +17,12 @@ func (e *IndexEncoder) makeEntryListKey(rowKey []byte) []byte {
 }
 
 // readEntryList returns the keys of the entries of the row at rowKey.
-func (e *IndexEncoder) readEntryList(ctx context.Context, txn kv.Rows, rowKey []byte) (entryKeys []string, err error) {
-	e.finder.foundList = nil
-	results, err := txn.Read(ctx, []kv.Read{{Start: e.makeEntryListKey(rowKey)}}, kv.ReadOptions{})
-	if err != nil || len(results[0].Pairs) == 0 {
+func (w *Writer) readEntryList(ctx context.Context, txn kv.Rows, e *IndexEncoder, rowKey []byte) (entryKeys []string, err error) {
+	values, err := w.readEntryValues(ctx, txn, e, string(e.makeEntryListKey(rowKey)))
+	if err != nil {
 		return nil, err
 	}
-	e.finder.foundList = slices.Clone(results[0].Pairs[0].Value)
+	e.finder.foundList = values[0]
 	var suffix string
 	if e.invertedColumns != nil {
 		suffix = string(rowKey[e.rowKeyOffset:])

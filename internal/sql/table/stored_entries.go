@@ -39,7 +39,8 @@ type entryFinder struct {
 	// foundKeys is the result of the last Writer.findStoredEntries.
 	foundKeys []string
 	// foundList is the entry list that they come from, or nil.
-	foundList []byte
+	foundList  []byte
+	prefetched prefetchedValues
 }
 
 // newEntryFinder returns nil if every expression of index is reliable.
@@ -85,20 +86,26 @@ func (e *IndexEncoder) HasReliableKeys() bool { return e.finder == nil }
 func (w *Writer) findStoredEntries(ctx context.Context, txn kv.Rows, e *IndexEncoder, rowKey []byte, row []types.Datum) (err error) {
 	f := e.finder
 	if e.Index.EntryListID != 0 {
-		f.foundKeys, err = e.readEntryList(ctx, txn, rowKey)
+		f.foundKeys, err = w.readEntryList(ctx, txn, e, rowKey)
 		return err
 	}
 	if f.keysByRow != nil && !txn.IsWrittenSince(rowKey, f.scannedAt) {
 		f.foundKeys = f.keysByRow[string(rowKey)]
 		return nil
 	}
-	hintedKeys, err := w.listHintedKeys(f.hints, rowKey, row)
-	hasHint := err == nil
-	if !hasHint && !errors.Is(err, ErrNoHint) && !sqlstate.HasCode(err, sqlstate.ProgramLimitExceeded) {
+	hintedKeys, hasHint, err := w.listHintedKeys(f.hints, rowKey, row)
+	if err != nil {
 		return err
 	}
-	if f.foundKeys, err = selectEntriesOfRow(ctx, txn, hintedKeys, rowKey); err != nil {
+	values, err := w.readEntryValues(ctx, txn, e, hintedKeys...)
+	if err != nil {
 		return err
+	}
+	f.foundKeys = nil
+	for i, value := range values {
+		if bytes.Equal(value, rowKey) {
+			f.foundKeys = append(f.foundKeys, hintedKeys[i])
+		}
 	}
 	// A row for which a reliable key fails has no entry.
 	if f.hasReliableKeys || hasHint && len(f.foundKeys) == len(hintedKeys) {
@@ -107,7 +114,15 @@ func (w *Writer) findStoredEntries(ctx context.Context, txn kv.Rows, e *IndexEnc
 	return f.scanIndex(ctx, txn, w.meter, rowKey)
 }
 
-func (w *Writer) listHintedKeys(hints *IndexEncoder, rowKey []byte, row []types.Datum) (hintedKeys []string, err error) {
+func (w *Writer) listHintedKeys(hints *IndexEncoder, rowKey []byte, row []types.Datum) (hintedKeys []string, hasHint bool, err error) {
+	hintedKeys, err = w.computeKeys(hints, rowKey, row)
+	if errors.Is(err, ErrNoHint) || sqlstate.HasCode(err, sqlstate.ProgramLimitExceeded) {
+		return nil, false, nil
+	}
+	return hintedKeys, true, err
+}
+
+func (w *Writer) computeKeys(hints *IndexEncoder, rowKey []byte, row []types.Datum) (hintedKeys []string, err error) {
 	if hints.invertedColumns == nil {
 		if w.oldEntryKey, err = hints.encodeEntryKey(w.oldEntryKey, rowKey, row); len(w.oldEntryKey) == 0 {
 			return nil, err
@@ -126,27 +141,6 @@ func (w *Writer) listHintedKeys(hints *IndexEncoder, rowKey []byte, row []types.
 		hintedKeys = append(hintedKeys, prefix+string(rowKey[hints.rowKeyOffset:]))
 	}
 	return hintedKeys, nil
-}
-
-// selectEntriesOfRow returns those of entryKeys that exist and point to rowKey.
-func selectEntriesOfRow(ctx context.Context, txn kv.Rows, entryKeys []string, rowKey []byte) (selected []string, err error) {
-	const maxReadCount = 512
-	for batch := range slices.Chunk(entryKeys, maxReadCount) {
-		reads := make([]kv.Read, len(batch))
-		for i, key := range batch {
-			reads[i].Start = []byte(key)
-		}
-		results, err := txn.Read(ctx, reads, kv.ReadOptions{})
-		if err != nil {
-			return nil, err
-		}
-		for i, result := range results {
-			if len(result.Pairs) > 0 && bytes.Equal(result.Pairs[0].Value, rowKey) {
-				selected = append(selected, batch[i])
-			}
-		}
-	}
-	return selected, nil
 }
 
 // scanIndex sets foundKeys to the entries that point to rowKey. From the second scan on, it keeps all entries if they fit in memory.

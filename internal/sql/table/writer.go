@@ -28,6 +28,9 @@ type WriterOptions struct {
 // Writer writes rows with their index entries, and enforces uniqueness as conditions of the transaction, without
 // reading. It checks no other constraint, and it is not safe for concurrent use.
 type Writer struct {
+	// FollowingRows, if set, are the rows that the statement probably changes after that of the next UpdateRow or DeleteRow.
+	FollowingRows StoredRows
+
 	options WriterOptions // Immutable, because a pending condition's error reads it after the writer is reused.
 	viewer  Viewer
 	meter   *admission.Meter
@@ -84,10 +87,11 @@ func (w *Writer) SetSession(viewer Viewer, meter *admission.Meter) {
 	for _, encoder := range w.indexes {
 		if finder := encoder.finder; finder != nil {
 			finder.discardScan(w.meter)
+			finder.prefetched.discard(w.meter)
 			finder.hasScanned, finder.foundKeys, finder.foundList = false, nil, nil
 		}
 	}
-	w.viewer, w.meter = viewer, meter
+	w.viewer, w.meter, w.FollowingRows = viewer, meter, nil
 }
 
 // GetEncoder returns the encoder of one of the table's stored indexes.
