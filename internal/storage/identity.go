@@ -76,6 +76,9 @@ func (n *node) getRecord() nodeRecord {
 func (n *node) updateRecord(update func(record *nodeRecord) error) error {
 	n.recordMutex.Lock()
 	defer n.recordMutex.Unlock()
+	if n.isEngineClosed {
+		return errors.New("the node has stopped")
+	}
 	record := n.record
 	if err := update(&record); err != nil {
 		return err

@@ -98,8 +98,9 @@ type node struct {
 	bound    *net.TCPAddr
 	address  string
 
-	recordMutex sync.Mutex
-	record      nodeRecord
+	recordMutex    sync.Mutex
+	record         nodeRecord
+	isEngineClosed bool // Guarded by recordMutex.
 
 	// probedReplicas is the result of probeReplicas in the current obsoleteCheckInterval, or nil.
 	probedReplicas atomic.Pointer[replicaGenerations]
@@ -368,6 +369,10 @@ func (n *node) close(hasDiskFailed bool) (err error) {
 		n.server.Close()
 	}
 	if n.engine != nil {
+		// An exchange of gossip can outlast gossip.Close.
+		n.recordMutex.Lock()
+		n.isEngineClosed = true
+		n.recordMutex.Unlock()
 		// The flush saves the next start from replaying the log.
 		err = errors.Join(err, n.engine.Flush(), n.engine.Close())
 	}
