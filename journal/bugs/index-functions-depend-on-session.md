@@ -36,6 +36,10 @@ Both also happened if a row was written under another value of a setting, and de
 **Fix.** From cluster version 6, `CREATE INDEX` and `REINDEX` give such an index a second index ID, with one record for each row that lists the keys of its entries. A write reads that record and evaluates nothing for the old row, as in PostgreSQL.
 `baltradb_check_indexes()` compares the lists too. Hints remain only for indexes from before the finalization, where these faults stay until the `REINDEX` that the changelog asks for.
 
+An independent tester (a model) showed that the request for each row made a `DELETE` of 20,000 rows exceed the default burst. `UPDATE`, `DELETE`, `MERGE` and cascades now read the lists or hinted entries of a batch together
+(`TestBulkWritesReadOldEntriesInBatches`, test/bugs/sql/function_index_delete_exceeds_budget). An upsert, which already took one request for each row of such a table, takes one more for each index that it changes.
+So does a statement with a volatile call, or with a trigger that can change settings.
+
 **Rejected.** A search could fetch each row and call the function again, but that leaves the false `23505`. The list could be a field of the row, which saves the read, but `CREATE INDEX` would then rewrite every row.
 
 **Cost.** One more key for each indexed row, as large as the keys of its entries together. The read replaces that of the hinted entries.

@@ -21,7 +21,7 @@ func getCheckClause(policy *catalog.Policy) string { return cmp.Or(policy.WithCh
 // bindPolicies returns the conditions that a row in the registers columns must meet for a command: the disjunction of the
 // permissive policies, and then each restrictive one. It returns nil if row-level security does not apply.
 func (b *Binder) bindPolicies(use *relationUse, columns []plan.ColumnID, command string, getClause policyClause) []plan.PolicyCheck {
-	if use == nil || !b.Options.Catalog.EnforcesPolicies(use.roleOID, use.table) {
+	if use == nil || !b.Options.Catalog.EnforcesPolicies(catalog.Access{RoleOID: use.roleOID, IgnoresForce: b.Options.Access.IgnoresForce}, use.table) {
 		return nil
 	}
 	b.HasPolicies = true

@@ -44,7 +44,7 @@ type accessState struct {
 // newUse registers a reference to table. ownerOID is as accessState.viewOwnerOID.
 func (b *Binder) newUse(table *catalog.Table, ownerOID catalog.OID) *relationUse {
 	schemas, roleOID := b.Options.Catalog, cmp.Or(ownerOID, b.Options.Access.RoleOID)
-	if b.Options.Access.RoleOID == 0 || len(table.ACLs) == 0 && table.GetOwner() == roleOID && !schemas.EnforcesPolicies(roleOID, table) {
+	if b.Options.Access.RoleOID == 0 || len(table.ACLs) == 0 && table.GetOwner() == roleOID && !schemas.EnforcesPolicies(catalog.Access{RoleOID: roleOID}, table) {
 		return nil
 	}
 	if b.uses == nil {

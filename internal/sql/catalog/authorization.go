@@ -14,6 +14,8 @@ type Access struct {
 	RoleOID OID
 	// RejectsPolicies is set while the parameter row_security is off.
 	RejectsPolicies bool
+	// IgnoresForce exempts owners from FORCE ROW LEVEL SECURITY, during a referential action.
+	IgnoresForce bool
 }
 
 // IsOwner reports whether roleOID has the privileges of the owner of object.
@@ -87,13 +89,13 @@ func GetKindName(object Object) string {
 	}[getRecordKind(object)]
 }
 
-// EnforcesPolicies reports whether row-level security restricts roleOID in table.
-func (c *Catalog) EnforcesPolicies(roleOID OID, table *Table) bool {
-	if !table.RowSecurity || roleOID == 0 {
+// EnforcesPolicies reports whether row-level security restricts access in table.
+func (c *Catalog) EnforcesPolicies(access Access, table *Table) bool {
+	if !table.RowSecurity || access.RoleOID == 0 {
 		return false
 	}
-	role := c.GetRole(roleOID)
-	return role == nil || !role.BypassesRowSecurity && (table.ForcesRowSecurity || !c.IsOwner(roleOID, table))
+	role := c.GetRole(access.RoleOID)
+	return role == nil || !role.BypassesRowSecurity && (table.ForcesRowSecurity && !access.IgnoresForce || !c.IsOwner(access.RoleOID, table))
 }
 
 // ListPolicies returns, in name order, the policies of table that apply to a command of roleOID.

@@ -101,7 +101,7 @@ func (c *copyInput) checkAccess() error {
 	switch {
 	case !schemas.HasColumnPrivilege(access.RoleOID, c.definition, catalog.PrivilegeInsert, ids...):
 		return catalog.NewPermissionError(c.definition)
-	case !schemas.EnforcesPolicies(access.RoleOID, c.definition):
+	case !schemas.EnforcesPolicies(access, c.definition):
 		return nil
 	case access.RejectsPolicies:
 		return catalog.NewRowSecurityOffError(c.definition)

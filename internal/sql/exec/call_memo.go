@@ -38,9 +38,9 @@ func (e *Environment) RecordEffect() error {
 type callMemo struct {
 	call    *builtins.Call
 	results map[string]types.Datum
-	// catalog, roleOID and settingsVersion are those of the results.
+	// catalog, access and settingsVersion are those of the results.
 	catalog         *catalog.Catalog
-	roleOID         catalog.OID
+	access          catalog.Access
 	settingsVersion uint64
 	hasHit, hasRead bool
 	// isCorrelated is set if an argument depends on a row.
@@ -94,9 +94,9 @@ func (m *callMemo) callFunction(_ *builtins.Context, args []types.Datum) (types.
 	environment := e.environment
 	before := environment.calls
 	settingsVersion := environment.SettingsVersion - before.undoneSettingsCount
-	if m.catalog != environment.Catalog || m.roleOID != environment.Access.RoleOID || m.settingsVersion != settingsVersion || m.memory.size > maxMemoSize {
+	if m.catalog != environment.Catalog || m.access != environment.Access || m.settingsVersion != settingsVersion || m.memory.size > maxMemoSize {
 		m.reset()
-		m.catalog, m.roleOID, m.settingsVersion = environment.Catalog, environment.Access.RoleOID, settingsVersion
+		m.catalog, m.access, m.settingsVersion = environment.Catalog, environment.Access, settingsVersion
 	}
 	hasKey := (m.hasHit || m.hasRead || len(m.results) < maxUnusedMemoCount) && environment.callerWrites == nil && m.encodeKey(args)
 	if hasKey {

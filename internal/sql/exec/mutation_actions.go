@@ -184,6 +184,8 @@ func (q *mutationQueue) modifyChildren(search *childSearch) error {
 	if q.environment.Access.RoleOID != reference.Child.GetOwner() {
 		defer q.environment.SwitchToOwner(reference.Child)()
 	}
+	defer func(previous bool) { q.environment.Access.IgnoresForce = previous }(q.environment.Access.IgnoresForce)
+	q.environment.Access.IgnoresForce = true
 	if triggers := q.environment.Triggers; writer.target.RunsUserCode(catalog.TriggerOnUpdate) || writer.target.RunsUserCode(catalog.TriggerOnDelete) {
 		// An action is a statement of its own, whose STABLE functions see the change of the parent.
 		defer triggers.SwapStableSavepoint(triggers.SwapStableSavepoint(q.environment.Txn.Savepoint()))

@@ -119,6 +119,9 @@ func (o *window) next() (_ bool, err error) {
 	o.position++
 	p.rows.restore(p.row, o.node.Columns)
 	for _, call := range o.calls {
+		if p.row == 0 {
+			call.frame.start.minRow, call.frame.end.minRow = 0, 0
+		}
 		if o.execution.registers[call.expr.Column], err = call.evaluate(); err != nil {
 			return false, err
 		}

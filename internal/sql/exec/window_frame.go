@@ -24,6 +24,8 @@ type frameBound struct {
 	// For RANGE, these are the positions of Boundary and Key in a buffered row.
 	boundaryPosition, keyPosition int
 	compare                       func(a, b types.Datum) int
+	// minRow is the last result of locate in the partition.
+	minRow int
 }
 
 // newFrame compiles a frame. addValue adds an expression to the buffered rows and returns its position.
@@ -103,10 +105,12 @@ func (f *frame) locate(bound *frameBound, isEnd bool) int {
 		return p.groupStarts[min(max(p.group+bound.offset+adjustment, 0), len(p.groupStarts)-1)]
 	}
 	boundary := p.rows.getRow(p.row)[bound.boundaryPosition]
-	return sort.Search(p.rows.rowCount, func(row int) bool {
+	// As in PostgreSQL, a bound never moves backward, although an offset in months can give a later row an earlier boundary.
+	bound.minRow = max(bound.minRow, sort.Search(p.rows.rowCount, func(row int) bool {
 		order := compareValues(bound.compare, f.definition.OrderBy[0].KeyOrder, p.rows.getRow(row)[bound.keyPosition], boundary)
 		return order > 0 || order == 0 && !isEnd
-	})
+	}))
+	return bound.minRow
 }
 
 // getExtent returns the rows of the frame before exclusion, as a half-open interval.

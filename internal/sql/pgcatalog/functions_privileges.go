@@ -44,7 +44,7 @@ func (r *registry) definePrivilegeFunctions() {
 
 func isRowSecurityActive(c call, oid catalog.OID) bool {
 	table := c.Catalog.GetTable(oid)
-	return table != nil && c.Catalog.EnforcesPolicies(c.Access.RoleOID, table)
+	return table != nil && c.Catalog.EnforcesPolicies(c.Access, table)
 }
 
 // definePrivilegeTest adds the overloads of ([role by name or OID,] object by name or OID, [column,] privileges).

@@ -29,7 +29,7 @@ type Viewer struct {
 
 // canRead takes the ID 0 for an expression.
 func (v Viewer) canRead(table *catalog.Table, ids ...catalog.ColumnID) bool {
-	return v.Catalog == nil || !v.Catalog.EnforcesPolicies(v.RoleOID, table) && v.Catalog.HasColumnPrivilege(v.RoleOID, table, catalog.PrivilegeSelect, ids...)
+	return v.Catalog == nil || !v.Catalog.EnforcesPolicies(catalog.Access{RoleOID: v.RoleOID}, table) && v.Catalog.HasColumnPrivilege(v.RoleOID, table, catalog.PrivilegeSelect, ids...)
 }
 
 // addKeyDetail gives violation a detail whose format takes each of keys.

@@ -68,6 +68,6 @@ func (s *SessionState) applyAccess() bool {
 		roleOID = s.role.oid
 	}
 	previous := environment.Access
-	environment.Access = catalog.Access{RoleOID: cmp.Or(s.current.definerOID, roleOID), RejectsPolicies: values.RejectsPolicies}
+	environment.Access = catalog.Access{RoleOID: cmp.Or(s.current.definerOID, roleOID), RejectsPolicies: values.RejectsPolicies, IgnoresForce: previous.IgnoresForce}
 	return environment.Access != previous
 }
