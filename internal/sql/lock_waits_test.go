@@ -56,10 +56,17 @@ func TestBlockWithoutReadLocksWaitsForAccessExclusive(t *testing.T) {
 
 // Each execution of the statement waits for another advisory lock, and DDL commits during each wait.
 func TestUnrelatedDDLRestartsAWriteAtMostOnce(t *testing.T) {
+	const update = "UPDATE item SET n = n + 1 WHERE (SELECT pg_advisory_xact_lock(nextval('execution'))::text) = ''"
+	for name, statement := range map[string]string{"UPDATE": update, "DO": "DO $$ BEGIN " + update + "; END $$"} {
+		t.Run(name, func(t *testing.T) { requireOneRestart(t, statement) })
+	}
+}
+
+func requireOneRestart(t *testing.T, statement string) {
 	const schema = "CREATE TABLE item (n int); CREATE TABLE staging (); CREATE SEQUENCE execution; INSERT INTO item VALUES (0)"
 	forEachLayout(t, schema, func(t *testing.T, migrator, writer *sqltest.Connection) {
 		migrator.Run("SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
-		finish := startStatement(t, writer, "UPDATE item SET n = n + 1 WHERE (SELECT pg_advisory_xact_lock(nextval('execution'))::text) = ''")
+		finish := startStatement(t, writer, statement)
 		for _, executionCount := range []string{"1", "2"} {
 			require.Eventually(t, func() bool {
 				return migrator.Run("SELECT count(*) FROM pg_locks WHERE NOT granted AND objid = "+executionCount) == "1"

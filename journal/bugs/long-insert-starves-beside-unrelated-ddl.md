@@ -8,6 +8,8 @@
 
 **Fix.** The commit adopts the catalog, keeps its intents, and asks for its version again. It is still aborted if the change concerns anything that the statement uses.
 
+**Sibling.** A restarted `DO` block adopted no catalog before its commit, so frequent DDL restarted it until it got `40001`. It now adopts them as a query does.
+
 **Cost.** None.
 
-**Tests.** `TestCommitKeepsItsIntentsThroughAnAdoptedSchemaChange`, and test/bugs/transactions/long_insert_starves_beside_unrelated_ddl.
+**Tests.** `TestCommitKeepsItsIntentsThroughAnAdoptedSchemaChange`, `TestUnrelatedDDLRestartsAWriteAtMostOnce`, and test/bugs/transactions/long_insert_starves_beside_unrelated_ddl.

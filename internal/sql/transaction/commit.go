@@ -142,6 +142,9 @@ func (r *Runner) commitStorageTransaction(hasDeferredWork bool) (kv.Version, err
 func (r *Runner) RecordPortalStart(source *compiler.Statement) {
 	if source.Command != "CALL" && source.Node.GetDoStmt() == nil {
 		r.transaction.continuesRoutine = false
+	} else if source.Node.GetDoStmt() != nil && r.retryScope.isRestarted {
+		// A DO block has no plan, with which DescribeStatement would do this.
+		r.storage.enableSchemaAdoption()
 	}
 	r.transaction.hasTakenSnapshot = r.transaction.hasTakenSnapshot || needsSnapshot(source.Node)
 }
