@@ -32,9 +32,11 @@ func (e *export) writeGapImage(ctx context.Context, extent message.Extent) error
 	}
 	image, version := e.startImage(extent), extent.To
 	defer image.abort()
-	resumeKey, err := e.writeSegment(ctx, image, nil, version, nil)
+	segments := newSegmentWriter(ctx, image)
+	defer segments.stop()
+	resumeKey, err := e.writeSegment(ctx, segments, nil, version, nil)
 	if err == nil && resumeKey != nil {
-		return e.continueLongImage(ctx, image, resumeKey, version)
+		return e.continueLongImage(ctx, segments, resumeKey, version)
 	} else if err == nil {
 		image.entry.snapshotChanges, err = e.encodeSnapshots(ctx, version)
 	}
@@ -51,7 +53,9 @@ func (e *export) writeGapImage(ctx context.Context, extent message.Extent) error
 func (e *export) writeExactImage(ctx context.Context, image *extentWriter, version kv.Version) error {
 	preserved := newPreservedRows(e.log, e.page.Header.Incarnation)
 	defer preserved.values.Clear()
-	resumeKey, err := e.writeSegment(ctx, image, nil, version, nil)
+	segments := newSegmentWriter(ctx, image)
+	defer segments.stop()
+	resumeKey, err := e.writeSegment(ctx, segments, nil, version, nil)
 	if err != nil {
 		return err
 	} else if resumeKey == nil {
@@ -80,7 +84,7 @@ func (e *export) writeExactImage(ctx context.Context, image *extentWriter, versi
 			after, err = version, preserved.readKeys(ctx)
 		}
 		if err == nil && !isRead {
-			resumeKey, err = e.writeSegment(ctx, image, resumeKey, version, preserved)
+			resumeKey, err = e.writeSegment(ctx, segments, resumeKey, version, preserved)
 		}
 	}
 	if err != nil {
@@ -105,9 +109,9 @@ func (e *export) skipUnchangedVersions(ctx context.Context, version kv.Version) 
 	return max(version, min(page.State.PendingVersion-1, page.ResolvedVersion)), nil
 }
 
-// writeSegment adds the rows from startKey on at version, for segmentDuration. It returns the next key, or nil after the last.
+// writeSegment adds the rows from startKey on at version, for segmentDuration. It returns the next key, or nil once the last is written.
 // preserved may be nil.
-func (e *export) writeSegment(ctx context.Context, image *extentWriter, startKey []byte, version kv.Version, preserved *preservedRows) (resumeKey []byte, _ error) {
+func (e *export) writeSegment(ctx context.Context, segments *segmentWriter, startKey []byte, version kv.Version, preserved *preservedRows) (resumeKey []byte, _ error) {
 	skipped, err := e.log.FinishCommits(ctx, e.page.Header.Incarnation, version)
 	if err != nil {
 		return nil, err
@@ -118,21 +122,30 @@ func (e *export) writeSegment(ctx context.Context, image *extentWriter, startKey
 	if preserved != nil {
 		state = preserved.replaceInState(state)
 	}
-	endTime := e.config.GetWallTime().Add(segmentDuration)
-	err = image.addState(ctx, func(yield func([]kv.Pair, error) bool) {
-		for pairs, err := range state {
-			if !yield(pairs, err) {
-				return
-			} else if len(pairs) > 0 && e.config.GetWallTime().After(endTime) {
-				resumeKey = keys.MakeSuccessor(pairs[len(pairs)-1].Key)
-				return
-			}
+	endTime, resumeKey := e.config.GetWallTime().Add(segmentDuration), startKey
+	hasEnded := func() bool { return e.config.GetWallTime().After(endTime) }
+	for pairs, err := range state {
+		if err != nil {
+			return nil, err
+		} else if len(pairs) == 0 {
+			continue
+		} else if isIdle, err := segments.waitUntilIdle(hasEnded); !isIdle || err != nil {
+			return resumeKey, err
 		}
-	})
-	return resumeKey, err
+		resumeKey = keys.MakeSuccessor(pairs[len(pairs)-1].Key)
+		segments.startPage(pairs)
+		if hasEnded() {
+			return resumeKey, nil
+		}
+	}
+	if isIdle, err := segments.waitUntilIdle(hasEnded); !isIdle || err != nil {
+		return resumeKey, err
+	}
+	return nil, nil
 }
 
-func (e *export) continueLongImage(ctx context.Context, image *extentWriter, resumeKey []byte, version kv.Version) error {
+func (e *export) continueLongImage(ctx context.Context, segments *segmentWriter, resumeKey []byte, version kv.Version) error {
+	image := segments.image
 	changes, spool, err := e.startSpool(image)
 	if err != nil {
 		return err
@@ -140,7 +153,7 @@ func (e *export) continueLongImage(ctx context.Context, image *extentWriter, res
 	defer spool.Close()
 	version, err = e.spoolChanges(ctx, changes, version)
 	for err == nil && resumeKey != nil {
-		if resumeKey, err = e.writeSegment(ctx, image, resumeKey, version, nil); err == nil {
+		if resumeKey, err = e.writeSegment(ctx, segments, resumeKey, version, nil); err == nil {
 			version, err = e.spoolChanges(ctx, changes, version)
 		}
 	}

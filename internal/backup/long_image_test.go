@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -203,6 +204,40 @@ func TestFirstImageOfAWrittenCloneKeepsItsHistory(t *testing.T) {
 			require.True(t, maps.Equal(states[2].expected, exportRows(t, target, "clone")))
 		})
 	}
+}
+
+func TestFirstImageMovesToNewerVersionsWhileAWriteIsBlocked(t *testing.T) {
+	t.Parallel()
+	source, link, releaseLink := newSlowFixture(t)
+	source.stopUploader()
+	for number := range 64 {
+		source.commitRows(makeRows(8, number, 1, makeRandomValue(128<<10)))
+	}
+	clone, initial := source.createClone("clone")
+	states := []pastState{initial}
+	defer time.AfterFunc(testTimeout, releaseLink).Stop()
+	// Time passes only while the link blocks a write.
+	const blockedSegmentCount = 3
+	var isReleased atomic.Bool
+	clone.config.GetWallTime = func() time.Time {
+		if link.blockedCount.Load() > 0 && !isReleased.Load() {
+			clone.timeOffset.Add(int64(segmentDuration + time.Second))
+		}
+		return clone.GetWallTime()
+	}
+	clone.uploadWithSender(pausingSender{clone.Cluster, message.TypeLogEmptyChange, func() {
+		if link.blockedCount.Load() == 1 && !isReleased.Load() {
+			states = append(states, clone.commitRows(makeRows(8, 64-len(states), 1, "ahead")))
+		}
+		if len(states) > blockedSegmentCount {
+			isReleased.Store(true)
+			releaseLink()
+		}
+	}})
+	require.True(t, isReleased.Load())
+	clone.config.GetWallTime = clone.GetWallTime
+	clone.restartNode()
+	clone.requireStates(states...)
 }
 
 func TestUploadMayTakeHalfOfTheWindow(t *testing.T) {
