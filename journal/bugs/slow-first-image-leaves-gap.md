@@ -10,6 +10,9 @@
 they write or drop ahead of it (`preservedRows`). Later segments use those values, so the image has the state of its first version. An ordinary extent with the spooled changes follows it in the same archive, so no format changes.
 This replaces the renewal of an [idle database's](slow-first-image-starts-again.md) version.
 
+That alone failed the case: the image started again after 928 s. A segment ended only between two writes, and one write waits for two parts of 8 MiB, which can outlast a version on a shared link.
+`segmentWriter` now writes in the background, and a segment ends after 2 minutes also while a write is blocked.
+
 **Sibling.** A restore omitted a database whose first image was not uploaded, and exited with 0, unless a checkpoint happened to list it. Each round now records the databases whose creation has been pending for 5 s, with
 the record that a checkpoint has for them, and checkpoints keep them. `backup restore` and `backup verify` name those as failed. A creation of the last 9 s can still be absent, like any commit of that time.
 
@@ -17,4 +20,8 @@ the record that a checkpoint has for them, and checkpoints keep them. `backup re
 
 **Limit.** A gap remains if the image starts after its version has expired, if its changes exceed the database's size and 1 GiB, or if their upload at its end takes over 10 minutes.
 
-**Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap and restore_omits_clone_without_image.
+**Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestFirstImageMovesToNewerVersionsWhileAWriteIsBlocked`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap and restore_omits_clone_without_image.
+
+## Open
+
+The blocked write is an inference from the time of that failure. slow_first_image_leaves_gap stays an expected failure until a run has confirmed the second fix.
