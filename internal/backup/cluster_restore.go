@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/baltradb/internal/backup/manifest"
@@ -89,6 +90,8 @@ type restoreRun struct {
 	isDerived    map[string]bool
 	slots        *semaphore.Weighted
 	running      sync.WaitGroup
+	// laterDatabases were created after the Time of a replacement.
+	laterDatabases []databaseKey
 
 	reportMutex sync.Mutex
 	report      RestoreReport
@@ -128,6 +131,7 @@ func (r ClusterRestore) Run(ctx context.Context) (RestoreReport, error) {
 		return run.startRestores(ctx, databases)
 	})
 	run.running.Wait()
+	err = cmp.Or(err, run.reportLaterDatabases(ctx))
 	slices.Sort(run.report.NameConflicts)
 	run.report.CorruptObjects, run.report.ManifestGaps = run.content.corruptions, run.content.gapDescriptions
 	run.report.LastChangeTime = time.UnixMicro(run.content.lastChangeTime).UTC()
@@ -191,12 +195,34 @@ func (r *restoreRun) selectDatabases(group *databaseGroup) map[string]*storedDat
 				"if it was live, repeat the command with --database " + name + " --ignore-deletions-in " + formerStoreID
 		case !database.isCreatedAfterTarget():
 			selected[name] = database
+		case r.Replaces:
+			r.laterDatabases = append(r.laterDatabases, database.key)
 		}
 		if failure != "" {
 			r.updateReport(func(report *RestoreReport) { report.Failures[name] = failure })
 		}
 	}
 	return selected
+}
+
+// reportLaterDatabases names those that an earlier attempt has created. It deletes none, since they may have new commits.
+func (r *restoreRun) reportLaterDatabases(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRequestCount)
+	for _, later := range r.laterDatabases {
+		group.Go(func() error {
+			existing, err := r.Target.Client.GetDatabase(ctx, later.name)
+			if errors.Is(err, kv.ErrDatabaseNotFound) {
+				return nil
+			} else if err == nil && existing.Header.GetCreationVersion() == later.id {
+				r.updateReport(func(report *RestoreReport) {
+					report.Failures[later.name] = "it was created after --timestamp, and keeps the state of an earlier attempt; delete it if it is not needed"
+				})
+			}
+			return err
+		})
+	}
+	return group.Wait()
 }
 
 // findLostDatabase takes the databases of one name, in order. It returns the one that existed at the target, if a forced recovery may have

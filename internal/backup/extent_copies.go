@@ -14,9 +14,10 @@ import (
 )
 
 // A forced recovery can discard the update of an index by a compaction, which has then deleted the original objects. The
-// directories of the archives still describe the copies. A Reader searches them, and the Collector repairs the index at the review
-// of each such archive. A cluster that moves to a copy of its store has the opposite: an index that names the archives of later
-// compactions, and the original objects. The Collector repairs that before it would delete them.
+// recovery repairs the index from the manifest, if it can read that. The directories of the archives still describe the copies.
+// A Reader searches them, and the Collector repairs the index at the review of each such archive. A cluster that moves to a copy of
+// its store has the opposite: an index that names the archives of later compactions, and the original objects. The Collector repairs
+// that before it would delete them.
 // A Reader must not repair an index, since a review in progress would delete an archive that the index has come to name.
 
 // clearLocation returns what an extent has in common with its copies.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"os"
 	"testing"
 	"time"
@@ -193,4 +194,29 @@ func TestRestoreReturnsALostDatabaseWhoseNameWasReused(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestFirstStoreGetsTheTombstonesOfEarlierDeletions(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.stopUploader()
+	database := f.createDatabase("app")
+	require.NoError(t, f.DeleteDatabase(t.Context(), "app"))
+	countMissingTombstones := func() (count int) {
+		require.NoError(t, f.ListMissingTombstones(keys.ClusterSpan, *cmp.Or(f.uploader.Load().storeIDs.Load(), new([]uint64)), func(string, kv.Version) { count++ }))
+		return count
+	}
+	require.Zero(t, countMissingTombstones(), "an ordinary pending deletion leaves restorable_through known")
+	// A cluster without a store records no obligation to upload a tombstone.
+	stored := keys.DeletionSpace.MakeSpan(keys.DatabasesSpan)
+	require.NoError(t, f.Engine.DeleteRange(stored.Start, stored.End, pebble.NoSync))
+	require.Equal(t, 1, countMissingTombstones())
+
+	f.restartNode()
+	f.waitUntil("no tombstone is missing", func(Statistics) bool {
+		return f.uploader.Load().storeIDs.Load() != nil && countMissingTombstones() == 0
+	})
+	status, err := f.config.Store.LoadDeletionStatus(t.Context(), "app", database.id, nil)
+	require.NoError(t, err)
+	require.Equal(t, DeletedByCluster, status)
 }

@@ -167,6 +167,25 @@ func TestRecoveryReplacesAWrongAttemptAndReportsConflicts(t *testing.T) {
 	require.ErrorContains(t, err, "restore into another empty cluster")
 }
 
+func TestReplacementNamesADatabaseThatWasCreatedAfterItsTime(t *testing.T) {
+	t.Parallel()
+	ctx, f := t.Context(), newFixture(t, fastInterval)
+	database := f.createDatabase("app")
+	early := database.commitRows(makeRows(8, 0, 1, "early"))
+	f.createDatabase("later")
+	target, _ := database.recoverWithSnapshots("second")
+	replacement := ClusterRestore{Source: f.config.Store, Target: target.config, Replaces: true, Time: early.time}
+	report, err := replacement.Run(ctx)
+	require.NoError(t, err)
+	require.Len(t, report.Failures, 1)
+	require.Contains(t, report.Failures["later"], "created after --timestamp")
+
+	require.NoError(t, target.DeleteDatabase(ctx, "later"))
+	report, err = replacement.Run(ctx)
+	require.NoError(t, err)
+	require.Empty(t, report.Failures)
+}
+
 func TestRecoveryListsADatabaseThatWasImportedAfterItsTime(t *testing.T) {
 	t.Parallel()
 	ctx, f := t.Context(), newFixture(t, fastInterval)

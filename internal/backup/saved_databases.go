@@ -18,15 +18,19 @@ import (
 // ErrIncompleteBackup means that databases may be missing, deleted or outdated.
 var ErrIncompleteBackup = errors.New("the backup is incomplete")
 
-var errAmbiguousDeletion = errors.New("a rollback or a forced recovery leaves in doubt whether a tombstone of this name covers the database")
+var (
+	errAmbiguousDeletion = errors.New("a rollback or a forced recovery leaves in doubt whether a tombstone of this name covers the database")
+	errUnconfirmedState  = errors.New("its last upload precedes a change of the store, and the cluster may have deleted or discarded that state")
+)
 
-// SavedDatabase is the latest state of a database in its own cluster's backup. If IsDeleted or Err is set, only Name and ID are valid.
+// SavedDatabase is the latest state of a database in its own cluster's backup. If IsDeleted or Err is set, only Name, ID and
+// Version are valid.
 type SavedDatabase struct {
 	Name      string
 	ID        kv.Version
 	IsDeleted bool
 	Err       error
-	// Version and Time are those of the last saved change.
+	// Version and Time are those of the last saved change. Version is zero if there is none.
 	Version   kv.Version
 	Time      time.Time
 	Header    kv.Header
@@ -64,6 +68,28 @@ func (d *SavedDatabase) RestoreExtentIndex(ctx context.Context, client *kvclient
 	return nil
 }
 
+// RepairExtentIndex serves a database that continues from its surviving index, which may name objects that a compaction has since
+// replaced by archives. Its checkpoints would then drop those archives from the manifest. It is idempotent.
+func (d *SavedDatabase) RepairExtentIndex(ctx context.Context, client *kvclient.Client) error {
+	var archived []*examinedExtent
+	for _, extent := range d.Extents {
+		if extent.Object.IsArchive {
+			archived = append(archived, &examinedExtent{entry: entry{Extent: extent}})
+		}
+	}
+	config, list := Config{Store: d.store, Client: client}, &message.ListExtents{DatabaseID: d.ID}
+	for hasMore := len(archived) > 0; hasMore; hasMore = list.Resume != nil {
+		page, err := client.OpenChangeLog(d.Name).ListExtents(ctx, list)
+		if err == nil {
+			_, err = config.repairIndex(ctx, databaseKey{name: d.Name, id: d.ID}, page, archived)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // isInUncoveredInterval reports whether extent lies in a nonempty interval of versions below d.Version that none of d.Extents covers.
 func (d *SavedDatabase) isInUncoveredInterval(extent message.Extent) bool {
 	nextIndex, _ := slices.BinarySearchFunc(d.Extents, extent.To, func(saved message.Extent, version kv.Version) int { return cmp.Compare(saved.From, version) })
@@ -93,13 +119,20 @@ func (s *Store) VisitSavedDatabases(ctx context.Context, hashKey []byte, span ke
 	}
 	err = run.content.visitDatabases(ctx, span, func(group *databaseGroup) error {
 		extents, err := group.listExtents()
-		for _, databases := range group.databasesByName {
+		for name, databases := range group.databasesByName {
 			if database := databases[len(databases)-1]; err == nil {
 				err = visit(run.describeDatabase(database, extents[database.key]))
 			}
+			delete(run.tombstones, name)
 		}
 		return err
 	})
+	// These databases were deleted before their first upload, or their extents have been collected.
+	for name, tombstones := range run.tombstones {
+		if index := slices.IndexFunc(tombstones, func(found tombstone) bool { return found.clusterID == s.clusterID }); index >= 0 && err == nil {
+			err = visit(&SavedDatabase{Name: name, ID: tombstones[index].database.id, IsDeleted: true})
+		}
+	}
 	if defects := slices.Concat(run.content.gapDescriptions, run.content.corruptions); err == nil && len(defects) > 0 {
 		return fmt.Errorf("%w: %s", ErrIncompleteBackup, strings.Join(defects, "; "))
 	}
@@ -108,12 +141,16 @@ func (s *Store) VisitSavedDatabases(ctx context.Context, hashKey []byte, span ke
 
 func (r *restoreRun) describeDatabase(database *storedDatabase, extents []message.Extent) *SavedDatabase {
 	saved := &SavedDatabase{Name: database.key.name, ID: database.key.id, store: r.Source}
+	if database.lastTime != 0 {
+		saved.Version = database.lastVersion
+	}
 	if judged, _ := r.judgeDeletions(database); judged > verdictContested {
 		saved.IsDeleted = true
 	} else if judged == verdictContested {
 		saved.Err = errAmbiguousDeletion
-	} else if database.isOnlyInFormerStore() {
-		saved.Err = errNeverUploaded
+	} else if database.isOnlyInFormerStore() && database.checkpointVersion < database.lastVersion {
+		// A checkpoint shows that the cluster still had this chain after the change.
+		saved.Err = errUnconfirmedState
 	} else if saved.chain, saved.Err = database.findChain(); saved.Err == nil {
 		last := saved.chain[len(saved.chain)-1]
 		saved.Version, saved.Time, saved.Extents = last.To, time.UnixMicro(last.LastTime).UTC(), rebuildIndex(extents, last.To)

@@ -76,3 +76,36 @@ func TestRestoredExtentIndexKeepsTheHistoryThatTheManifestLacks(t *testing.T) {
 		require.Equal(t, expectedIndex, database.listExtents())
 	}
 }
+
+func TestRepairedExtentIndexNamesTheArchivesThatItsSurvivorHasMissed(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	database := f.createDatabase("app")
+	database.commitRows(makeRows(8, 0, 2, "pinned"))
+	database.requestSnapshot()
+	f.waitUntilUploaded()
+	survivingIndex := database.listExtents()
+	f.collectAfterWindow()
+	f.collectAfterWindow()
+	f.stopUploader()
+	expectedIndex, saved := database.listExtents(), database.loadSavedDatabase()
+	require.NotEqual(t, survivingIndex, expectedIndex)
+
+	database.resetIndex(survivingIndex)
+	for range 2 {
+		require.NoError(t, saved.RepairExtentIndex(t.Context(), f.Client))
+		require.Equal(t, expectedIndex, database.listExtents())
+	}
+}
+
+func TestDatabaseWithOnlyATombstoneIsVisitedAsDeleted(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.waitUntilUploaded()
+	f.stopUploader()
+	database := f.createDatabase("app")
+	require.NoError(t, f.DeleteDatabase(t.Context(), "app"))
+	f.restartNode()
+	f.waitUntilUploaded()
+	require.Equal(t, &SavedDatabase{Name: "app", ID: database.id, IsDeleted: true}, database.loadSavedDatabase())
+}

@@ -39,7 +39,7 @@ import (
 //	clusters/CLUSTER/incomplete               the copy to this store has not finished
 //	clusters/CLUSTER/copied                   it has finished
 //	clusters/CLUSTER/sealed                   the cluster has changed to another store
-//	clusters/CLUSTER/probe                    shows that a node can write
+//	clusters/CLUSTER/probe*                   shows that a node can write, and how fast
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
 //	clusters/CLUSTER/rollbacks/recovery.*     a RangeRecovery
 //	clusters/CLUSTER/gaps/NAME                that database needs a new base image after a recovery

@@ -139,7 +139,7 @@ func (c *ClusterStore) prepareCopy(ctx context.Context, target *Store) error {
 	}
 	err := target.visitKeys(ctx, target.clusterPrefix, false, func(listed listedKey) error {
 		name := strings.TrimPrefix(listed.name, target.clusterPrefix)
-		if name == incompleteMarkerName || name == probeName || strings.HasPrefix(listed.name, target.makeEpochPrefix()) {
+		if name == incompleteMarkerName || strings.HasPrefix(name, probeName) || strings.HasPrefix(listed.name, target.makeEpochPrefix()) {
 			return nil
 		}
 		return fmt.Errorf("%s already has %s; pass --moved if it is the current store, and otherwise use an empty one", target.location, listed.name)

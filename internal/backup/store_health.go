@@ -3,6 +3,7 @@ package backup
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 const (
-	// probeName follows the cluster's prefix in the key of probeWrite.
+	// probeName follows the cluster's prefix in the key of each probe.
 	probeName = "probe"
 	// witnessTimeout bounds the requests to the store that another node waits for.
 	witnessTimeout = 2 * time.Second
@@ -127,10 +128,16 @@ func (u *Uploader) measureUploadRate(object *objectWriter) {
 	}
 }
 
+// probeWrite uses a key of its own, because all nodes probe at once, and a store may limit the writes per key.
 func (s *Store) probeWrite(ctx context.Context) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, probeTimeout, errNoProgress)
 	defer cancel()
-	return writeEmptyObject(ctx, s.bucket, s.clusterPrefix+probeName)
+	key := fmt.Sprintf("%s%s.%08x", s.clusterPrefix, probeName, generateNonce())
+	err := writeEmptyObject(ctx, s.bucket, key)
+	if err == nil {
+		_ = s.deleteKey(ctx, key) // An empty object that remains has no effect.
+	}
+	return err
 }
 
 // InspectStore answers another node.

@@ -17,6 +17,8 @@ type storedDatabase struct {
 	key databaseKey
 	// lastVersion is the highest To, and lastImageVersion that of an entry with all snapshots.
 	lastVersion, lastImageVersion kv.Version
+	// checkpointVersion is the highest To in a checkpoint of the current store.
+	checkpointVersion kv.Version
 	// lastTime is the highest LastTime. lastChangeTime ignores the time at which a base image was read.
 	lastTime, lastChangeTime int64
 	finder                   rollbackFinder
@@ -51,6 +53,7 @@ func (d *storedDatabase) addEntry(added entry) {
 		d.snapshotEntries = append(d.snapshotEntries, added)
 	}
 	if added.origin == originSummary {
+		d.checkpointVersion = max(d.checkpointVersion, added.To)
 		return
 	}
 	d.addExtent(added.Extent)

@@ -12,6 +12,9 @@ var SaveReplicaVersionsProcedure = Procedure[None, None]("SaveReplicaVersions")
 func (c *Client) SaveReplicaVersions(ctx context.Context, name string) error {
 	ctx, cancel := context.WithTimeout(ctx, WitnessSaveTimeout)
 	defer cancel()
-	_, err := SaveReplicaVersionsProcedure.CallRange(ctx, c.router, c.makeDatabaseSpan(name).Start, None{})
-	return err
+	// A leader of cluster version 5 fails for one silent voter, until it considers that down.
+	return Retry(ctx, func() error {
+		_, err := SaveReplicaVersionsProcedure.CallRange(ctx, c.router, c.makeDatabaseSpan(name).Start, None{})
+		return err
+	})
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
@@ -27,13 +28,21 @@ func (*shiftedClock) AfterFunc(delay time.Duration, callback func()) clock.Timer
 
 func TestReplacedRowsStayWhileAReplicaOfHomeIsDown(t *testing.T) {
 	const rowCount = 30
-	for _, event := range []string{"return", "retention", "deletion"} {
+	for _, event := range []string{"return", "retention", "deletion", "return after an import"} {
 		t.Run(event, func(t *testing.T) {
 			t.Parallel()
 			var source shiftedClock
 			var isLive atomic.Bool
 			cluster := storagetest.NewClusterWithConfig(t, concurrency.Config{Clock: &source, IsNodeLive: func(kv.NodeID) bool { return isLive.Load() }})
-			database := cluster.AddDatabase("test")
+			create := &message.Create{Header: kv.Header{Budget: storagetest.UnlimitedBudget}}
+			if event == "return after an import" {
+				// The ID of another cluster can exceed every version of this one.
+				create.Header.CreationVersion = 1 << 50
+			}
+			_, err := cluster.ImportDatabase(ctx, "test", create, makeState(nil, nil))
+			require.NoError(t, err)
+			database, _, _, err := cluster.OpenDatabase(ctx, "test", 0)
+			require.NoError(t, err)
 			cluster.SplitDatabase("test", makeKey(10))
 			require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return loadRows(txn, rowCount) }))
 			waitUntilKeyCount(t, cluster, keys.DataSpace, rowCount)
@@ -42,7 +51,7 @@ func TestReplacedRowsStayWhileAReplicaOfHomeIsDown(t *testing.T) {
 			time.Sleep(time.Second)
 			require.Equal(t, rowCount, countStoredKeys(t, cluster, keys.DataSpace))
 			switch event {
-			case "return":
+			case "return", "return after an import":
 				isLive.Store(true)
 			case "retention":
 				source.offset.Add(int64(concurrency.DefaultHistoryRetention))

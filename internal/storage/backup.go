@@ -76,7 +76,7 @@ func (n *node) startBackup(ctx context.Context) {
 	control.MeasureBackupProcedure.HandleNode(n.mux, func(_ context.Context, spans []keys.Span) (control.BackupProgress, error) {
 		return n.uploader.MeasureProgress(spans)
 	})
-	n.background.Go(func() { n.uploader.Run(ctx, n.server) })
+	n.background.Go(func() { n.uploader.Run(ctx, fencedBackupNode{n.server, n}) })
 	n.background.Go(func() { n.collector.Run(ctx, n.server) })
 	n.background.Go(func() { n.recordRollback(ctx) })
 }

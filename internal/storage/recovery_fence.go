@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/membership"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
 )
 
 // A node redirects the requests for keys that a forced recovery may have replaced:
@@ -29,6 +30,9 @@ const (
 	// The sum of pauseCheckInterval and a delay of the scheduler, and lostCheckTimeout, must each stay below minPauseDuration.
 	pauseCheckInterval, lostCheckTimeout = time.Second, 2 * time.Second
 	lostCheckRetryDelay                  = 20 * time.Millisecond
+	// lostCheckTickCount is the period, in units of witnessInterval, of the checks of a node that misses no member. One that has
+	// started behind a partition knows none beyond it.
+	lostCheckTickCount = 5
 )
 
 var errFenced = errors.New("a recovery has fenced the database")
@@ -57,6 +61,21 @@ func (n *node) updateFence(record *nodeRecord) {
 // overlapsFence ignores pauses.
 func (n *node) overlapsFence(span keys.Span) bool {
 	return slices.ContainsFunc(*n.fencedSpans.Load(), span.Overlaps)
+}
+
+// fencedBackupNode writes no checkpoint of fenced keys. That of an outdated survivor would hide from the recovery that the manifest
+// has none of the lost leader.
+type fencedBackupNode struct {
+	*concurrency.Server
+	node *node
+}
+
+// ReadCheckpointPage implements backup.Node.
+func (f fencedBackupNode) ReadCheckpointPage(span keys.Span, windowStart int64) (records []message.ManifestRecord, end []byte, err error) {
+	if f.node.overlapsFence(keys.Span{Start: span.Start, End: keys.MakeSuccessor(span.Start)}) {
+		return nil, nil, nil
+	}
+	return f.Server.ReadCheckpointPage(span, windowStart)
 }
 
 // isFenced reports whether this node must not serve an encoded message.Request.
@@ -143,14 +162,15 @@ func (n *node) fetchSettings(ctx context.Context, member membership.Member) {
 
 // watchLostRecord covers a partition that separates no replicas of this node's ranges. The store witness checks while a peer is down.
 func (n *node) watchLostRecord(ctx context.Context) {
-	for n.config.Backup.Store != nil {
+	for tickCount := 1; n.config.Backup.Store != nil; tickCount++ {
 		select {
 		case <-ctx.Done():
 			return
 		case <-clock.AfterAligned(witnessInterval):
 		}
 		lostNodeIDs := clusterconfig.RecoveryKey.Get(n.getRecord().Settings).LostNodeIDs
-		if hasUnreachableMember(n.gossip.GetView(), lostNodeIDs) && !n.isPeerDown() {
+		isDue := tickCount%lostCheckTickCount == 0 && n.settings.IsActive(clusterconfig.RecoveryFenceVersion)
+		if (isDue || hasUnreachableMember(n.gossip.GetView(), lostNodeIDs)) && !n.isPeerDown() {
 			checkContext, cancel := context.WithTimeout(ctx, control.CallTimeout)
 			_ = n.checkLostRecord(checkContext) // The next iteration repeats it.
 			cancel()

@@ -68,6 +68,7 @@ func (n *node) restoreDatabases(ctx context.Context, plan *recovery.Plan) (*reco
 		return nil, err
 	} else if r.store == nil || plan.SkipsRestore {
 		r.reportKeysWithoutCopy(ctx)
+		r.repairExtentIndexes(ctx)
 	} else {
 		for _, span := range plan.ListFencedSpans() {
 			if err := r.restoreSpan(ctx, span); errors.Is(err, backup.ErrIncompleteBackup) {
@@ -160,6 +161,24 @@ func (r *planRestorer) reportKeysWithoutCopy(ctx context.Context) {
 	}
 }
 
+// repairExtentIndexes serves a plan that restores nothing. It ignores errors, since the reason may be a store that does not answer.
+func (r *planRestorer) repairExtentIndexes(ctx context.Context) {
+	if r.store == nil {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, control.CallTimeout)
+	defer cancel()
+	var group errgroup.Group
+	group.SetLimit(maxConcurrentRestoreCount)
+	for _, span := range r.plan.ListFencedSpans() {
+		_ = r.store.VisitSavedDatabases(ctx, r.hashKey, span, func(saved *backup.SavedDatabase) error {
+			group.Go(func() error { return saved.RepairExtentIndex(ctx, r.client) })
+			return context.Cause(ctx)
+		})
+	}
+	_ = group.Wait()
+}
+
 func (r *planRestorer) restoreSpan(ctx context.Context, span keys.Span) error {
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxConcurrentRestoreCount)
@@ -179,7 +198,7 @@ func (r *planRestorer) restoreSpan(ctx context.Context, span keys.Span) error {
 func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.SavedDatabase) error {
 	isBehind, isInconsistent := r.plan.LacksVersion(keys.MakeDatabasePrefix(r.hashKey, saved.Name), saved.Version), r.findInconsistency(saved.Name) != nil
 	if !isBehind && saved.Err == nil && !isInconsistent {
-		return nil
+		return saved.RepairExtentIndex(ctx, r.client)
 	}
 	live, err := r.client.GetDatabase(ctx, saved.Name)
 	if err != nil && !errors.Is(err, kv.ErrDatabaseNotFound) {
@@ -187,7 +206,7 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 	}
 	isSameDatabase := err == nil && live.Header.GetCreationVersion() == saved.ID
 	switch {
-	case saved.Err != nil && (err != nil || isInconsistent):
+	case saved.Err != nil && (err != nil || isInconsistent || isBehind):
 		return r.suspendDatabase(ctx, saved.Name, saved.Err)
 	case saved.Err != nil, !isBehind && !isSameDatabase:
 		return nil

@@ -21,7 +21,7 @@ a `GET` cannot confirm it earlier. The messages are unchanged. Until all nodes a
 Another tester emptied the objects below `disks/` in S3. Their load failed with status 416, no node saved a version any more, and so no deletion was confirmed. An empty version now counts as missing.
 The tests are `TestEmptyDiskVersionCountsAsMissing` and test/bugs/backup/empty_disk_version_blocks_deletions.
 
-## Open
+## Beside a leader of 063643c6
 
-A leader of 063643c6 reports an error unless every voter that it considers live has saved within 1 s. An upgraded query node cannot tell whether a majority has, and answers 503. Beside a restarting node, about 22% of deletions
-got it. Ignoring that error would bring the bug back, so the fix stays. The expected failure is test/bugs/operations/rollback_fails_deletion_with_one_node_down.
+Such a leader reports an error unless every voter that it considers live has saved within 1 s, so beside a restarting node about 22% of deletions got 503. Ignoring that error would bring the bug back.
+The query node repeats the call for up to 10 s instead, which succeeds once the leader considers the node down. The test is test/bugs/operations/rollback_fails_deletion_with_one_node_down.

@@ -9,4 +9,4 @@
 
 **Fix.** The verification omits an extent whose object is from before the window, if a later archive has the same extent.
 
-**Tests.** `TestVerificationIgnoresTheOriginalOfAnArchivedExtent`, test/bugs/backup/verify_reports_archived_extent_as_damaged.
+**Tests.** `TestVerificationIgnoresTheOriginalOfAnArchivedExtent`, test/bugs/backup/verify_reports_archived_extent_as_damaged and test/bugs/backup/verify_reports_damage_after_recovery.

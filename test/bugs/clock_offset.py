@@ -4,6 +4,8 @@ import signal
 import struct
 import time
 
+from cluster import is_running
+
 COLLECTION_PERIOD_SECONDS = 3700
 STUB_SIZE, SHT_DYNSYM = 64, 11
 
@@ -45,6 +47,12 @@ def set_clock_offset(pids, offset_seconds, is_realtime_only=True):
 def advance_all_clocks(cluster, offset_seconds):
     """Also offsets each node's monotonic clock, which fires its timers. offset_seconds must not decrease between calls."""
     set_clock_offset([node["pid"] for node in cluster.get_nodes()], offset_seconds, is_realtime_only=False)
+
+
+def advance_running_clocks(cluster, elapsed_hours):
+    """Is advance_all_clocks for the nodes that run, followed by a pause for their timers' work."""
+    set_clock_offset([node["pid"] for node in cluster.get_nodes() if is_running(node["pid"])], int(elapsed_hours * 3600), is_realtime_only=False)
+    time.sleep(6)
 
 
 def skip_hours(cluster, elapsed_hours, hour_count):

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/recovery"
 	"github.com/baltra/baltradb/internal/workload/client"
 )
 
@@ -124,5 +126,20 @@ func TestLostNodesServeNothing(t *testing.T) {
 		c.startNode(c.queryNodes[0])
 		c.recoverRanges()
 		c.requireItemCount(2)
+	})
+}
+
+// TestLostNodeThatMissesNoMemberServesNothing stands for a lost group that has restarted behind a partition, and so knows no survivor.
+func TestLostNodeThatMissesNoMemberServesNothing(t *testing.T) {
+	runSeeds(t, func(s *simulation) {
+		c := s.startShopCluster()
+		store := c.openBackupStore(s.clientProcess).SelectCluster(c.identity.ClusterID)
+		for _, lost := range c.storageNodes {
+			s.requireNoError(store.RecordLostNodes(context.Background(), recovery.VersionGap, []kv.NodeID{kv.NodeID(lost.nodeID.Load())}), "record a lost node")
+		}
+		time.Sleep(7 * time.Second)
+		if callWithTimeout(func(ctx context.Context) error { return c.checkItemCount(ctx, 0, 1) }) == nil {
+			c.reportViolation("the lost nodes have answered a query")
+		}
 	})
 }

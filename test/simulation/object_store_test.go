@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -32,6 +34,8 @@ type objectStoreFaults struct {
 	maxDelay time.Duration
 	// errorRate is the fraction of requests that get status 503. Half of those take effect.
 	errorRate float64
+	// A PUT whose key contains one of refusedKeyParts gets status 503, and has no effect.
+	refusedKeyParts []string
 }
 
 func startObjectStore(s *simulation) *objectStore {
@@ -86,6 +90,9 @@ func (o *objectStore) ServeHTTP(response http.ResponseWriter, request *http.Requ
 	o.mutex.Lock()
 	delay := drawDuration(o.random, 40*time.Millisecond+o.faults.maxDelay)
 	isFailed, takesEffect := o.random.Float64() < o.faults.errorRate, o.random.IntN(2) == 0
+	if request.Method == http.MethodPut && slices.ContainsFunc(o.faults.refusedKeyParts, func(part string) bool { return strings.Contains(request.URL.Path, part) }) {
+		isFailed, takesEffect = true, false
+	}
 	o.mutex.Unlock()
 	time.Sleep(delay)
 	if !isFailed {

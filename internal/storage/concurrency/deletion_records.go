@@ -1,6 +1,8 @@
 package concurrency
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/codec"
@@ -100,21 +102,40 @@ func (a *attempt) deleteAbsentDatabase() error {
 	})
 }
 
-// ListMissingTombstones calls visit for each deleted database in span whose tombstone is in no store with one of storeIDs. That
-// store may be an earlier one of the cluster, and have the database. A record has the StoreID of its last upload after the ID.
+// ListMissingTombstones calls visit for each deleted database in span whose tombstone is in no store with one of storeIDs, unless
+// ListBackupWork has it. That store may be an earlier one of the cluster, and have the database. Even the first store needs the
+// tombstone, because a forced recovery can use a replica that has missed the deletion.
 func (s *Server) ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(name string, databaseID kv.Version)) (err error) {
 	if span = span.Intersect(keys.DatabasesSpan); span.IsEmpty() {
 		return nil
 	}
 	s.useEngine(func() {
-		err = mvcc.IterateSpace(s.config.Engine, keys.DeletedIDSpace, span, func(clusterKey, value []byte) (bool, error) {
-			decoder := codec.NewDecoder(value)
-			// A deleted name means only the backups from before its deletion, which a later tombstone would not show.
-			if id := kv.Version(decoder.ReadUint()); id != absentDatabaseID && decoder.HasMore() && !slices.Contains(storeIDs, decoder.ReadUint()) {
+		err = mvcc.IterateSpace(s.config.Engine, keys.DeletedIDSpace, span, func(clusterKey, record []byte) (_ bool, err error) {
+			// A record has the StoreID of its last upload after the ID.
+			decoder := codec.NewDecoder(record)
+			id, isMissing := kv.Version(decoder.ReadUint()), false
+			switch {
+			case id == absentDatabaseID:
+				// A deleted name means only the backups from before its deletion, which a later tombstone would not show.
+			case decoder.HasMore():
+				isMissing = !slices.Contains(storeIDs, decoder.ReadUint())
+			default:
+				isMissing, err = s.isDeletedWithoutStore(clusterKey, record)
+			}
+			if isMissing {
 				visit(keys.GetDatabaseName(keys.GetDatabasePrefix(clusterKey)), id)
 			}
-			return true, decoder.Err()
+			return true, cmp.Or(err, decoder.Err())
 		})
 	})
 	return err
+}
+
+// isDeletedWithoutStore takes a record without a StoreID. It reads that again, because an upload may have ended the deletion meanwhile.
+func (s *Server) isDeletedWithoutStore(clusterKey, record []byte) (bool, error) {
+	if obligation, err := mvcc.GetCopy(s.config.Engine, keys.DeletionSpace.AppendKey(nil, clusterKey)); obligation != nil || err != nil {
+		return false, err
+	}
+	current, err := mvcc.GetCopy(s.config.Engine, keys.DeletedIDSpace.AppendKey(nil, clusterKey))
+	return bytes.Equal(current, record), err
 }

@@ -133,7 +133,8 @@ func (s *Server) awaitsUpload(task *message.Task, backup message.BackupState) bo
 // missed that restore. A forced recovery from it returns to those rows. The history retention outlasts the default time until such
 // a replica is replaced, and bounds the wait where no node can take it.
 func (s *Server) awaitsHomeReplicas(home *leader, databasePrefix []byte, header *kv.Header, task *message.Task) bool {
-	isReplaced := task.IsWholeIncarnation() && header != nil && header.GetCreationVersion() <= task.Incarnation && task.Incarnation < header.Incarnation
+	isReplaced := task.IsWholeIncarnation() && header != nil && cmp.Or(header.FirstIncarnation, header.Incarnation) <= task.Incarnation &&
+		task.Incarnation < header.Incarnation
 	if s.config.IsNodeLive == nil || !isReplaced || task.Version <= s.getExpiredVersion() ||
 		home.span.ContainsSpan(keys.MakePrefixSpan(keys.AppendIncarnation(bytes.Clone(databasePrefix), uint64(task.Incarnation)))) {
 		return false

@@ -1,7 +1,7 @@
-"""Beside storage nodes of 063643c6, DELETE gets 503 while one of three is paused, although the store is healthy (docs/upgrades.md).
+"""Beside storage nodes of 063643c6, DELETE through an upgraded query node gets 204 while one of three is paused (docs/upgrades.md).
 
-Such a leader reports an error unless every voter that it considers live has saved its disk version within 1 s, and the query node cannot tell
-whether a majority has. CONTROL=1 keeps the query node on 063643c6.
+Such a leader reports an error unless every voter that it considers live has saved its disk version within 1 s.
+CONTROL=1 keeps the query node on 063643c6.
 """
 import os
 import signal
