@@ -22,7 +22,7 @@ func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.St
 	r.storage.statement = kv.Statement{
 		Shape:  crc32.Checksum(unsafe.Slice(unsafe.StringData(source.Text), len(source.Text)), shapeTable),
 		Writes: compiled != nil && compiled.ModifiesData, IsVisible: compiled == nil || compiled.ReturnsRows && !compiled.IsBlindUpdate(),
-		IsReadOnly:   r.isSessionReadOnly || t.isReadOnly && (!t.hasQueried || r.storage.statement.IsReadOnly),
+		IsReadOnly:   r.isSessionReadOnly || !t.hasQueried && t.isAlwaysReadOnly() || t.hasQueried && t.isReadOnly && r.storage.statement.IsReadOnly,
 		IsReplayable: r.record.canReplay() || r.storage.Txn == nil || r.retryScope.isWholeTransaction,
 	}
 	r.retryScope.isStatementReadOnly = compiled != nil && !compiled.ModifiesData && !compiled.CanWrite && !compiled.LocksRows

@@ -13,7 +13,8 @@ type edge struct {
 	waiter, holder *Owner
 	// isHeld is set unless the waiter only queues behind the holder's request.
 	isHeld bool
-	// isFirm is set unless every granted lock in the way is a write lock that a read waits for.
+	// isFirm is set unless every granted lock in the way is a write lock that a read waits for, or a table lock that a
+	// waiter without writes waits for. That waiter would otherwise lose its locks, and read the same rows.
 	isFirm bool
 	// isCertain is set unless every conflict with a granted lock is only predicted.
 	isCertain bool
@@ -23,6 +24,11 @@ type edge struct {
 	isVisible bool
 	// isRetained is set if lock.isRetained holds for a granted lock in the way, and the holder can still restart.
 	isRetained bool
+}
+
+// canPass reports whether l may be granted beside held, once the owner of held has yielded to that of l.
+func (l *lock) canPass(held *lock) bool {
+	return l.Mode.IsRead() && (held.Mode == message.ModeWrite || held.Mode == message.ModeExcludeAll && !held.Span.IsPoint())
 }
 
 func (t *Table) listEdges(waiter *Owner) (edges []edge) {
@@ -40,7 +46,7 @@ func (t *Table) listEdges(waiter *Owner) (edges []edge) {
 			found.isRetained = found.isRetained || blocking.isRetained && blocking.owner.isRestartedStatement()
 			found.isHeld, found.isCertain = true, found.isCertain || reason != predictedConflict
 			found.isLikely = found.isLikely || found.isCertain || t.statistics.isConfirmed(requested) || t.statistics.isConfirmed(blocking)
-			found.isFirm = found.isFirm || !requested.Mode.IsRead() || blocking.Mode != message.ModeWrite
+			found.isFirm = found.isFirm || !requested.canPass(blocking) || blocking.Mode == message.ModeExcludeAll && !waiter.locker.IsOptional
 			found.isVisible = found.isVisible || blocking.IsVisible && !blocking.Mode.IsWrite() || blocking.owner.locker.HasShownSequenceValue
 		}
 	})

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -42,4 +43,22 @@ func TestRollbackThatClosesACycleIsResolved(t *testing.T) {
 	holder.commit()
 	f.advance(TickInterval)
 	require.Equal(t, Deadlock, second.poll())
+}
+
+func TestDeadlockedReaderPassesATableLockAndKeepsItsLocks(t *testing.T) {
+	f := newFixture(t)
+	writer, reader := f.begin(), f.begin()
+	reader.locker.IsOptional = true
+	otherTable := tableRead
+	otherTable.Span = keys.MakeIndexSpan(keys.FirstUserIndexID + 1)
+	tableLock := otherTable
+	tableLock.Mode = message.ModeExcludeAll
+	require.Equal(t, Granted, writer.acquire(tableLock))
+	require.Equal(t, Granted, reader.acquire(makeShownRead(1, 1)))
+	require.Equal(t, Waiting, writer.acquire(makeLock(message.ModeWrite, 1)))
+	reader.acquire(otherTable)
+	require.Equal(t, Granted, reader.poll())
+	require.Equal(t, Waiting, writer.poll())
+	reader.commit()
+	require.Equal(t, Granted, writer.poll())
 }

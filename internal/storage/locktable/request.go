@@ -198,7 +198,7 @@ func (t *Table) visitBlockers(waiter *Owner, visit func(requested, blocking *loc
 		t.visitOverlapping(requested.Span, func(other *lock) bool {
 			holder := other.owner
 			if holder == waiter || !other.isGranted && (pending.bypassesQueue || requested.isUpgrade || holder.request.ticket > pending.ticket) ||
-				requested.Mode.IsRead() && other.Mode == message.ModeWrite && slices.Contains(holder.yieldedTo, waiter) {
+				requested.canPass(other) && slices.Contains(holder.yieldedTo, waiter) {
 				return true
 			}
 			reason := refineByKeyUsage(getConflict(requested, other), requested, other)

@@ -95,7 +95,7 @@ type Owner struct {
 	outcome Outcome
 	// dependents are waiters to settle when this owner's locks or request change. It may hold former ones.
 	dependents []*Owner
-	// yieldedTo are the owners whose reads pass this owner's write locks. It gets no grant until they have ended.
+	// yieldedTo are the owners whose reads pass this owner's write and table locks. It gets no grant until they have ended.
 	yieldedTo []*Owner
 	isEnded   bool
 }
