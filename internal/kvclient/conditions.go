@@ -24,6 +24,13 @@ type conditionSet struct {
 	// transaction that locks its reads, in undone.
 	verified, undone conditionList
 	verifiedAt       kv.Version
+	// unlocked has those of verified that no lock protects, unless that has been widened. oldestVersion is zero or a lower bound on their versions.
+	unlocked      []unlockedCondition
+	oldestVersion kv.Version
+	// heldAt is a version at which the conditions of the last successful findViolatedKey hold.
+	heldAt kv.Version
+	// isViolated is set once validateUnlocked has failed.
+	isViolated bool
 	// conditionArena holds their keys, which must not keep spilled rows in memory.
 	conditionArena []byte
 	// emptySpans had no stored key during the current statement, so inserts into them need no verification before the
@@ -109,7 +116,7 @@ func (c *conditionSet) findViolatedKey(ctx context.Context, conditions []pending
 	if err == nil {
 		err = t.prepareLocks(ctx, true)
 	}
-	isNewerThanSnapshot := false
+	isNewerThanSnapshot, homeVersion := false, kv.Version(0)
 	for index := 0; err == nil && index < len(groups); index++ {
 		check := &message.CheckConditions{Conditions: make([]message.Mutation, 0, len(groups[index].checks))}
 		for _, condition := range conditions {
@@ -129,6 +136,7 @@ func (c *conditionSet) findViolatedKey(ctx context.Context, conditions []pending
 			err = t.call(ctx, groups[index].clusterKey, &request, &response)
 		} else if len(check.Conditions)+len(t.locks.pending.locks) > 0 || t.snapshot == 0 {
 			err = c.checkAtHome(ctx, &request, &response)
+			homeVersion = response.Version
 		}
 		if hasStatus(err, message.StatusConditionFailed) {
 			return response.Details.Span.Start, nil
@@ -141,6 +149,10 @@ func (c *conditionSet) findViolatedKey(ctx context.Context, conditions []pending
 	} else if err == nil && isNewerThanSnapshot {
 		// The commit would validate the reads too, but an error or a rollback skips it.
 		err = t.refresh(ctx)
+	}
+	c.heldAt = cmp.Or(homeVersion, t.snapshot)
+	if !isNewerThanSnapshot {
+		c.heldAt = cmp.Or(t.snapshot, homeVersion)
 	}
 	return nil, err
 }
@@ -168,6 +180,7 @@ func (c *conditionSet) recordVerified(conditions []pendingCondition) {
 	for _, condition := range conditions {
 		c.verified.add(keys.Span{Start: condition.mutation.Key}, condition.mutation.Condition, condition.position)
 	}
+	c.recordUnlocked(conditions)
 }
 
 // reportViolation returns the error of a condition that the buffer violates, unless an earlier one is violated too.

@@ -9,6 +9,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
@@ -175,8 +176,8 @@ func TestCondensedReadsKeepTheVersionOfACondition(t *testing.T) {
 		for key := range 5000 {
 			reads = append(reads, kv.Read{Start: makeKey(10 + key)})
 		}
-		// The snapshot has the key, which the insert has found absent.
-		_, err := prober.Read(ctx, reads[:1], kv.ReadOptions{})
+		// The snapshot has the key, which the insert has found absent. Only a blind read accepts that.
+		_, err := prober.Read(ctx, reads[:1], kv.ReadOptions{Lock: kv.LockWait, IsBlind: true})
 		require.NoError(t, err)
 		prober.RollbackTo(savepoint)
 		_, err = prober.Read(ctx, reads, kv.ReadOptions{})
@@ -211,5 +212,44 @@ func TestConditionThatHoldsOnlyAfterTheSnapshotAdvancesIt(t *testing.T) {
 
 		require.NoError(t, reinserter.Insert(ctx, makeKey(1), encodeNumber(1), makeViolation))
 		require.ErrorIs(t, reinserter.Check(ctx), kv.ErrConflict)
+	}
+}
+
+func TestConditionMustHoldAtTheSnapshotOfALaterRead(t *testing.T) {
+	for name, testCase := range map[string]struct {
+		change   func(kv.Txn) error
+		expected error
+	}{
+		"deleted parent": {func(txn kv.Txn) error { return txn.Delete(makeKey(1)) }, kv.ErrConflict},
+		"inserted key":   {func(txn kv.Txn) error { return txn.Put(makeKey(2), encodeNumber(2)) }, kv.ErrConflict},
+		"updated parent": {func(txn kv.Txn) error { return txn.Put(makeKey(1), []byte{fields.RowHeader}) }, nil},
+	} {
+		for _, isSplit := range []bool{false, true} {
+			for _, hasSnapshot := range []bool{false, true} {
+				cluster := storagetest.NewCluster(t)
+				database := cluster.AddDatabase("test")
+				if isSplit {
+					cluster.SplitDatabase("test", makeKey(1))
+				}
+				require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(1), []byte{fields.RowHeader}) }))
+				childWriter := beginTxn(database, false)
+				if hasSnapshot {
+					_, err := readNumber(childWriter, 0, kv.LockNone)
+					require.NoError(t, err)
+				}
+				require.NoError(t, childWriter.Require(ctx, makeKey(1), makeViolation))
+				require.NoError(t, childWriter.Insert(ctx, makeKey(2), encodeNumber(1), makeViolation))
+				require.NoError(t, childWriter.Check(ctx))
+				require.NoError(t, runImplicit(database, func(txn kv.Txn) error {
+					return errors.Join(testCase.change(txn), txn.Put(makeKey(3), encodeNumber(3)))
+				}))
+
+				childWriter.StartStatement()
+				_, err := readNumber(childWriter, 3, kv.LockWait)
+				require.ErrorIs(t, err, testCase.expected, "%s, isSplit = %t, hasSnapshot = %t", name, isSplit, hasSnapshot)
+				require.ErrorIs(t, childWriter.RestartStatement(ctx), testCase.expected)
+				childWriter.Rollback()
+			}
+		}
 	}
 }

@@ -104,7 +104,10 @@ func (c *readCall) executeReads(ctx context.Context, reads []kv.Read) (results [
 				return err
 			}
 		}
-		return nil
+		if c.IsBlind {
+			return nil
+		}
+		return t.conditions.validateUnlocked(ctx)
 	})
 	if size := t.reads.getMemorySize() - freeReadSetSize; err == nil && size > t.readSetSize {
 		if err = t.meter.Grow(size - t.readSetSize); err == nil {

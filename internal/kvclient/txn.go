@@ -244,6 +244,7 @@ func (t *txn) RollbackTo(savepoint kv.Savepoint) {
 
 func (t *txn) discardWrites(savepoint kv.Savepoint) {
 	t.conditions.verified.rollBackTo(savepoint)
+	t.conditions.discardUnlocked(savepoint)
 	t.locks.pending.rollBackTo(savepoint)
 	t.locks.deferred.rollBackTo(savepoint)
 	clear(t.rows.lockedRows)
@@ -276,7 +277,7 @@ func (t *txn) RestartStatement(ctx context.Context) error {
 	}
 	t.discardWrites(t.statementStart)
 	t.locks.abandonValidation()
-	if t.locks.hasLostFreeze {
+	if t.locks.hasLostFreeze || t.conditions.isViolated {
 		return kv.ErrConflict
 	}
 	t.conditions.undone.rollBackTo(t.statementStart)

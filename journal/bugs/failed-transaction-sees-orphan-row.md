@@ -13,8 +13,18 @@ Another one read a key and then inserted it without an error. Both ended in an e
 
 **Tests.** `TestConditionThatHoldsOnlyAfterTheSnapshotAdvancesIt` and test/bugs/transactions/failed_transaction_sees_orphan_row.
 
+## The reverse order
+
+**How it showed.** The condition held, another session deleted the parent, and the transaction then took or advanced its snapshot. It saw its own child without a parent.
+
+**Fix.** A transaction without write locks keeps each verified condition with its version. After a read at a later snapshot, it validates the existence of those keys up to there, and restarts on a change.
+Adding them to the read set was rejected: condensing that set would make a large insert conflict with every other one.
+
+**Cost.** One more round trip for such a read, if its range has changed since the check. Storage reads no key of an unchanged index.
+
+**Tests.** `TestConditionMustHoldAtTheSnapshotOfALaterRead` and test/bugs/transactions/failed_transaction_sees_deleted_parent.
+
 ## Open
 
-The reverse order remains: the condition holds, another session deletes the parent, and the transaction then takes or advances its snapshot. Its commit would fail, but until then it sees its own child without a parent.
-A fix must make the verified conditions of an unlocked transaction part of its reads. Checking them again after each advance would be quadratic for a load with triggers. Neither was built.
-test/bugs/transactions/failed_transaction_sees_deleted_parent shows it.
+The list holds about 5,000 conditions. Later ones are left to the commit, so a bulk load that ends in an error or `ROLLBACK` can still see such a row.
+test/bugs/transactions/failed_bulk_load_sees_deleted_parent shows it.

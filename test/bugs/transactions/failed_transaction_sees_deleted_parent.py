@@ -1,31 +1,5 @@
-"""A transaction that ends in ROLLBACK sees no orphan of its own insert (docs/guarantees.md: every transaction is serializable).
+"""A transaction that ends in ROLLBACK sees no orphan of its own (docs/guarantees.md: every transaction is serializable)."""
+from cluster import run_case
+from deleted_parent_steps import check_deleted_parent
 
-A query inserts a child row, and sleeps while another session deletes the parent. It then lists the children without a parent, and rolls back.
-CONTROL=1 leaves out the deletion.
-"""
-import threading
-
-from cluster import IS_CONTROL, Cluster, run_case
-from wire import WireConnection
-
-QUERY = """INSERT INTO orders VALUES (1); SELECT count(*) FROM orders; SELECT pg_sleep(2); SELECT FROM shop FOR UPDATE;
-    SELECT 'orphan' FROM orders LEFT JOIN customers ON id = customer_id WHERE id IS NULL; ROLLBACK"""
-
-
-def check():
-    with Cluster() as cluster:
-        cluster.create_database("shop")
-        other = cluster.connect("shop", 1)
-        other.execute("""CREATE TABLE customers (id int PRIMARY KEY); CREATE TABLE orders (customer_id int NOT NULL REFERENCES customers);
-            CREATE TABLE shop (version int); INSERT INTO customers VALUES (1); INSERT INTO shop VALUES (1)""")
-        connection = WireConnection(cluster.get_url("shop"))
-        timer = threading.Timer(1, other.execute, ["SELECT 1" if IS_CONTROL else "DELETE FROM customers; UPDATE shop SET version = 2"])
-        timer.start()
-        messages = connection.run_query(QUERY)
-        timer.join()
-    if any(message[:2] == ("D", "orphan") for message in messages):
-        return "a query returned an order without a customer despite the foreign key"
-    return None
-
-
-run_case(check)
+run_case(lambda: check_deleted_parent(row_count=1))
