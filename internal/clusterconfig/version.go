@@ -28,6 +28,8 @@ const (
 	EntryListVersion Version = 6
 	// EarlyAnnouncementVersion lets a query node announce itself before it has an ID.
 	EarlyAnnouncementVersion Version = 6
+	// LateRequestVersion adds tokens to message.SetSequence, CreateSnapshot and BeginLoad, and an ID to message.AdvanceSequence.
+	LateRequestVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

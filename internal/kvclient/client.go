@@ -13,6 +13,7 @@ import (
 	"github.com/maypok86/otter/v2"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -49,6 +50,8 @@ type Config struct {
 	FilterDrops kv.DropFilter
 	// Flags are added to every request.
 	Flags message.Flags
+	// Settings defaults to those of clusterconfig.BaseVersion.
+	Settings *clusterconfig.Cache
 	// OpenCache, if set, returns the read cache of a database that sessions use, or nil.
 	OpenCache func(CacheSource) DatabaseCache
 }
@@ -67,6 +70,7 @@ func New(config Config) *Client {
 	if config.Runtime == nil {
 		config.Runtime = clock.SystemRuntime
 	}
+	config.Settings = cmp.Or(config.Settings, clusterconfig.NewCache(nil))
 	config.SpillSize = cmp.Or(config.SpillSize, invariants.VaryValue("SpillSize", 16<<20, 32<<10))
 	config.MaxOnePhaseSize = cmp.Or(config.MaxOnePhaseSize, invariants.VaryValue("MaxOnePhaseSize", 1<<20, 8<<10))
 	return &Client{
@@ -125,7 +129,7 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 		ctx = context.WithoutCancel(ctx)
 		request.Flags &^= message.FlagResend
 	} else if request.GetType() == message.TypeSetSequence {
-		// An abandoned request could move the sequence back after its statement has failed.
+		// Without a token, an abandoned request could move the sequence back after its statement has failed.
 		ctx = context.WithoutCancel(ctx)
 	}
 	var retry backoff

@@ -7,6 +7,7 @@ import (
 	"errors"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -16,11 +17,16 @@ func (c *Client) makePrefix(name string) []byte {
 	return keys.MakeDatabasePrefix(c.config.HashKey, name)
 }
 
+// canSendToken reports whether the cluster version has a message.LifecycleFence in requests of requestType.
+func (c *Client) canSendToken(requestType message.Type) bool {
+	return requestType != message.TypeCreateSnapshot && requestType != message.TypeBeginLoad || c.config.Settings.IsActive(clusterconfig.LateRequestVersion)
+}
+
 // sendLifecycle sends a request that concerns a database's header.
 func (c *Client) sendLifecycle(ctx context.Context, prefix []byte, request *message.Request) (*message.Response, error) {
 	response := new(message.Response)
 	fenced, isFenced := request.Body.(message.FencedBody)
-	if isFenced {
+	if isFenced && c.canSendToken(request.GetType()) {
 		fenced.GetLifecycleFence().Token = message.UnknownLifecycleToken
 	}
 	for {

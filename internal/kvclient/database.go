@@ -101,6 +101,8 @@ func (d *database) call(ctx context.Context, clusterKey []byte, request *message
 		switch {
 		case hasStatus(err, message.StatusBlocked):
 			err = d.clearIntent(ctx, request, response)
+		case hasStatus(err, message.StatusFenced) && request.GetType() == message.TypeSetSequence:
+			request.Body.(*message.SetSequence).Token, err = response.Token, context.Cause(ctx)
 		case !hasStatus(err, message.StatusRetry):
 			return err
 		case ctx.Err() != nil:

@@ -13,7 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
-// delayingSender fails the request of an operator that would take effect, and keeps it for deliver.
+// delayingSender fails the request of an operator or of SetSequence that would take effect, and keeps it for deliver.
 type delayingSender struct {
 	kv.Sender
 	deliver func()
@@ -25,7 +25,9 @@ func (s *delayingSender) Send(ctx context.Context, clusterKey, encoded []byte) (
 		return nil, err
 	}
 	fenced, isFenced := request.Body.(message.FencedBody)
-	if !request.GetType().IsCommit() || isFenced && fenced.GetLifecycleFence().Token == message.UnknownLifecycleToken {
+	set, isSet := request.Body.(*message.SetSequence)
+	if !request.GetType().IsCommit() && !isSet || isFenced && fenced.GetLifecycleFence().Token == message.UnknownLifecycleToken ||
+		isSet && set.Token == message.UnknownLifecycleToken {
 		return s.Sender.Send(ctx, clusterKey, encoded)
 	}
 	clusterKey, encoded = bytes.Clone(clusterKey), bytes.Clone(encoded)
@@ -53,6 +55,10 @@ func TestDelayedLifecycleRequestHasNoEffectOnceItsOutcomeIsKnown(t *testing.T) {
 			return err
 		},
 		"delete": func(client *kvclient.Client, _ kv.Snapshot) error { return client.DeleteDatabase(ctx, "test") },
+		"create snapshot": func(client *kvclient.Client, _ kv.Snapshot) error {
+			_, err := client.CreateSnapshot(ctx, "test", kv.Snapshot{})
+			return err
+		},
 		"delete snapshot": func(client *kvclient.Client, snapshot kv.Snapshot) error {
 			return client.DeleteSnapshot(ctx, "test", snapshot.Version)
 		},

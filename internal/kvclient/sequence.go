@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -114,6 +115,9 @@ func (t *txn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count i
 	}
 	var response message.Response
 	advance := &message.AdvanceSequence{Sequence: sequence, Count: count}
+	if client := t.database.client; client.config.Settings.IsActive(clusterconfig.LateRequestVersion) {
+		advance.RequestID = client.runtime.Random() &^ 1
+	}
 	if count == 1 && t.sequences.targetCount > 0 && t.locks.isInteractive() && t.locks.needsWriteLocks() {
 		t.sequences.lastSerial++
 		advance.Serial = t.sequences.lastSerial
@@ -139,6 +143,9 @@ func (t *txn) SetSequence(ctx context.Context, sequence kv.Sequence, state kv.Se
 		t.sequences.unfinishedSet = &message.SetSequence{ID: id, State: state}
 		if onlyAdvances {
 			t.sequences.unfinishedSet.Increment = sequence.Increment
+		}
+		if t.database.client.config.Settings.IsActive(clusterconfig.LateRequestVersion) {
+			t.sequences.unfinishedSet.Token = message.UnknownLifecycleToken
 		}
 	}
 	set := t.sequences.unfinishedSet

@@ -42,7 +42,7 @@ func allocateValue(t *testing.T, database kv.Database) (value int64) {
 	return value
 }
 
-// replyLosingSender loses the reply to the first request of lostType, after it has called onLoss.
+// replyLosingSender loses the reply to the first request of lostType that is not fenced, after it has called onLoss.
 type replyLosingSender struct {
 	kv.Sender
 	lostType message.Type
@@ -51,12 +51,15 @@ type replyLosingSender struct {
 
 func (s *replyLosingSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
 	reply, err := s.Sender.Send(ctx, clusterKey, request)
-	if onLoss := s.onLoss; onLoss != nil && message.Type(request[0]) == s.lostType {
+	var response message.Response
+	if err != nil || response.Decode(reply) != nil || response.Status == message.StatusFenced {
+		return reply, err
+	} else if onLoss := s.onLoss; onLoss != nil && message.Type(request[0]) == s.lostType {
 		s.onLoss = nil
 		onLoss()
 		return nil, errors.New("the reply is lost")
 	}
-	return reply, err
+	return reply, nil
 }
 
 func TestResentSetvalAppliesOnce(t *testing.T) {
@@ -67,6 +70,50 @@ func TestResentSetvalAppliesOnce(t *testing.T) {
 		require.NoError(t, beginTxn(setter, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: 1000, IsCalled: true}, false))
 		require.EqualValues(t, 1002, allocateValue(t, database))
 	})
+}
+
+func TestAbandonedSetvalHasNoEffectAfterALaterUse(t *testing.T) {
+	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+		sender := &delayingSender{Sender: cluster}
+		setter, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
+		require.NoError(t, err)
+		allocateValue(t, database)
+		for name, useSequence := range map[string]func() int64{
+			"allocation": func() int64 { return allocateValue(t, database) },
+			"read":       func() int64 { return readLastValue(t, database) },
+			"new leader": func() int64 { cluster.Restart(); return readLastValue(t, database) },
+		} {
+			require.Error(t, beginTxn(setter, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: 1}, false))
+			lastValue := useSequence()
+			sender.deliver()
+			require.Equal(t, lastValue+1, allocateValue(t, database), name)
+		}
+	})
+}
+
+func TestResentAllocationSkipsNoValue(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+			sender := &replyLosingSender{Sender: cluster, lostType: message.TypeAdvanceSequence}
+			resending, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender}).OpenDatabase(ctx, "test", 0)
+			require.NoError(t, err)
+			sender.onLoss = func() {
+				if changesLeader {
+					cluster.Restart()
+				}
+				require.Equal(t, []int64{4, 5}, []int64{allocateValue(t, database), allocateValue(t, database)})
+			}
+			first, allocatedCount, err := beginTxn(resending, false).AdvanceSequence(ctx, testSequence, 3)
+			require.NoError(t, err)
+			require.Equal(t, []int64{1, 3, 6}, []int64{first, int64(allocatedCount), allocateValue(t, database)})
+
+			sender.onLoss = func() {
+				require.NoError(t, beginTxn(database, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: 7}, false))
+				require.EqualValues(t, 7, allocateValue(t, database))
+			}
+			require.EqualValues(t, 8, allocateValue(t, resending), "the sequence has issued the first delivery's value again")
+		})
+	}
 }
 
 func TestSequenceKeepsItsSize(t *testing.T) {

@@ -130,7 +130,9 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 	health := &healthState{ctx: ctx}
 	sender := newTimedSender(controlClient.GetSender(), registry, health)
 	cache := newReadCache(ctx, config, controlClient.GetSender(), registry)
-	client := kvclient.New(kvclient.Config{Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime, OpenCache: cache.OpenDatabase})
+	client := kvclient.New(kvclient.Config{
+		Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime, OpenCache: cache.OpenDatabase, Settings: controlClient.GetSettingsCache(),
+	})
 	history := config.Backup
 	history.Store, history.Client, history.Logger = clusterStore.MakeDeferredStore(catalog.SelectUnusedSpans), client, config.Logger
 	history.SaveReplicaVersions = controlClient.SaveReplicaVersions

@@ -90,7 +90,10 @@ func (e *Endpoint) dial(ctx context.Context, target Target, streamMethod Method)
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := e.sendGreeting(dialed); err != nil {
+	if err := discardUnsentBytesAtClose(dialed, target.Lane); err != nil {
+		dialed.Close()
+		return nil, nil, err
+	} else if err := e.sendGreeting(dialed); err != nil {
 		dialed.Close()
 		return nil, nil, err
 	}

@@ -24,6 +24,14 @@ func makeNonBlockingConn(connection net.Conn) (nonBlockingConn, error) {
 	return connection.(nonBlockingConn), nil
 }
 
+// discardUnsentBytesAtClose keeps the kernel from retransmitting requests after their calls have failed, or after the process has ended.
+func discardUnsentBytesAtClose(dialed net.Conn, lane Lane) error {
+	if tcp, isTCP := dialed.(*net.TCPConn); isTCP && lane == LaneRequest {
+		return tcp.SetLinger(0)
+	}
+	return nil
+}
+
 // socket is a TCP connection whose Write, after stopBlocking, never waits: what the kernel does not accept is kept for
 // drainOverflow. It lies below TLS, so that any goroutine may write on an encrypted connection too.
 type socket struct {

@@ -9,6 +9,9 @@ which deleted or restored the database with its later commits. A password change
 and a new leadership void it. A coordinator that is alive then gets another. A read waits up to 250 ms for a token's use, so that polling starves no request. A token that only expires
 was rejected, because it depends on a clock.
 
+**Siblings.** Another tester (a model) found that a snapshot's creation had no token. From cluster version 6 on it has one, and so does the start of a load,
+whose late delivery would abort a later restore's load. [Late requests](late-request-applies-after-its-error.md) has the other request types.
+
 **Cost.** One more round trip for each of those requests.
 
-**Tests.** internal/kvclient/lifecycle_test.go. In test/bugs/operations: request_applies_after_503_is_settled and late_update_undoes_password_change.
+**Tests.** internal/kvclient/lifecycle_test.go. In test/bugs/operations: request_applies_after_503_is_settled, snapshot_appears_after_503_is_settled and late_update_undoes_password_change.

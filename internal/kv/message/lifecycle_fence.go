@@ -1,6 +1,6 @@
 package message
 
-// LifecycleFence is a part of each operator's request that changes a database's header or deletes a snapshot. It keeps a
+// LifecycleFence is a part of each operator's request that changes a database's header, snapshots or load. It keeps a
 // delayed delivery from taking effect after the operator has read the database, or has changed it again.
 type LifecycleFence struct {
 	// Token, unless it is zero, must be home's current one. Any other gets StatusFenced, with the current one in Response.Token.

@@ -37,10 +37,12 @@ func (b *Restore) codeFields(c *coder) {
 
 // BeginLoad returns a new incarnation to stage rows in, and aborts the name's previous load. The request's incarnation is
 // the one to replace, or zero if the database must not exist.
-type BeginLoad struct{ noFields }
+type BeginLoad struct{ LifecycleFence }
 
 // GetType implements Body.
 func (*BeginLoad) GetType() Type { return TypeBeginLoad }
+
+func (b *BeginLoad) codeFields(c *coder) { codeInteger(c, 1, &b.Token) }
 
 // The following requests have the staged incarnation, and get StatusAborted once its load has ended.
 

@@ -10,6 +10,8 @@ type AdvanceSequence struct {
 	Count    int
 	// Serial, unless it is zero, counts the transaction's requests that carry a Locker. A repeated one gets the same reserved value, and so leaves no gap.
 	Serial uint64
+	// RequestID, unless it is zero, is random and even. A repeated request gets the values that an earlier delivery has stored.
+	RequestID uint64
 }
 
 // GetType implements Body.
@@ -20,6 +22,7 @@ func (b *AdvanceSequence) codeFields(c *coder) {
 	codeInteger(c, 2, &b.Count)
 	// Release 063643c6 sends an optional row template under the tag 3.
 	codeInteger(c, 4, &b.Serial)
+	codeInteger(c, 5, &b.RequestID)
 }
 
 // SetSequence stores the state of the sequence ID.
@@ -31,6 +34,8 @@ type SetSequence struct {
 	Version kv.Version
 	// Increment, unless it is zero, keeps a state that is beyond State in its direction.
 	Increment int64
+	// Token is as in LifecycleFence, but belongs to the sequence. Any other use of the sequence voids it.
+	Token uint64
 }
 
 // GetType implements Body.
@@ -41,6 +46,7 @@ func (b *SetSequence) codeFields(c *coder) {
 	codeRecord(c, 2, &b.State, codeSequenceState)
 	codeInteger(c, 3, &b.Version)
 	codeInteger(c, 4, &b.Increment)
+	codeInteger(c, 5, &b.Token)
 }
 
 // CheckSequence is the part of a sequence's change that needs home. It fails with StatusReadersExcluded while DDL holds the

@@ -68,13 +68,17 @@ func codeSnapshot(c *coder, snapshot *kv.Snapshot) {
 
 // CreateSnapshot stores Snapshot with the request's incarnation and the version before its own.
 type CreateSnapshot struct {
+	LifecycleFence
 	Snapshot kv.Snapshot
 }
 
 // GetType implements Body.
 func (*CreateSnapshot) GetType() Type { return TypeCreateSnapshot }
 
-func (b *CreateSnapshot) codeFields(c *coder) { codeRecord(c, 1, &b.Snapshot, codeSnapshot) }
+func (b *CreateSnapshot) codeFields(c *coder) {
+	codeRecord(c, 1, &b.Snapshot, codeSnapshot)
+	codeInteger(c, 2, &b.Token)
+}
 
 // ListSnapshots returns the header and the snapshots, oldest first.
 type ListSnapshots struct{ noFields }

@@ -13,6 +13,16 @@ import (
 // tokenGracePeriod is how long a read lets a request with a token arrive, so that frequent reads do not starve it.
 const tokenGracePeriod = 250 * time.Millisecond
 
+func (s *Server) makeToken() uint64 { return max(s.config.Random(), message.UnknownLifecycleToken+1) }
+
+// waitForTokenUseLocked returns nil once tokenGracePeriod has passed, and the caller may void the token.
+func (a *attempt) waitForTokenUseLocked(waiters *waitQueue) error {
+	if remaining := a.arrivedAt + tokenGracePeriod - a.now; remaining > 0 && !a.hasTimedOut {
+		return a.waitLocked(waiters, remaining)
+	}
+	return nil
+}
+
 // useLifecycleTokenLocked is in the critical section that orders the request's command.
 func (a *attempt) useLifecycleTokenLocked() error {
 	body, isFenced := a.request.Body.(message.FencedBody)
@@ -22,7 +32,7 @@ func (a *attempt) useLifecycleTokenLocked() error {
 		a.voidLifecycleTokenLocked()
 		return nil
 	} else if a.view.lifecycleToken == 0 {
-		a.view.lifecycleToken = max(a.server.config.Random(), message.UnknownLifecycleToken+1)
+		a.view.lifecycleToken = a.server.makeToken()
 	}
 	a.response.Token = a.view.lifecycleToken
 	return message.StatusFenced
@@ -37,14 +47,14 @@ func (a *attempt) settleLifecycleLocked() error {
 	if requestType := a.request.GetType(); requestType != message.TypeGetUsage && requestType != message.TypeListSnapshots {
 		return nil
 	} else if a.view.lifecycleToken != 0 {
-		if remaining := a.arrivedAt + tokenGracePeriod - a.now; remaining > 0 && !a.hasTimedOut {
-			return a.waitLocked(&a.view.tokenWaiters, remaining)
+		if err := a.waitForTokenUseLocked(&a.view.tokenWaiters); err != nil {
+			return err
 		}
 		a.voidLifecycleTokenLocked()
 	}
 	// A change of the header has its own barrier.
 	for _, other := range slices.Backward(a.view.proposals) {
-		if other.op.request.GetType() == message.TypeDeleteSnapshot {
+		if otherType := other.op.request.GetType(); otherType == message.TypeCreateSnapshot || otherType == message.TypeDeleteSnapshot {
 			return a.waitLocked(&other.waiters, message.WaitTimeout)
 		}
 	}

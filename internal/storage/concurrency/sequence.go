@@ -35,9 +35,12 @@ type sequenceCache struct {
 
 	reservedAt  time.Duration
 	streakCount int
+	// history has the latest applied records without a reservation, oldest first.
+	history []appliedRecord
 }
 
-// sequenceRecord is the value of a sequence's key. The nonce is zero if a transaction has written it.
+// sequenceRecord is the value of a sequence's key. The nonce is zero if a transaction has written it, the
+// message.AdvanceSequence.RequestID of an allocation that reserves nothing, and otherwise random.
 type sequenceRecord struct {
 	state kv.SequenceState
 	nonce uint64
@@ -53,7 +56,13 @@ func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache
 	if !a.bounds.Contains(key) {
 		return nil, stored, nil, message.StatusWrongRange
 	}
-	if err := a.withLock(func() error { return a.waitForPendingKeysLocked([]message.Mutation{{Key: key}}) }); err != nil {
+	err = a.withLock(func() error {
+		if err := a.settleSequenceLocked(id); err != nil {
+			return err
+		}
+		return a.waitForPendingKeysLocked([]message.Mutation{{Key: key}})
+	})
+	if err != nil {
 		return nil, stored, nil, err
 	}
 	if stored, err = a.reader.ReadLatest(key); err != nil {
@@ -78,6 +87,7 @@ func (a *attempt) loadSequence(id uint32) (key []byte, stored mvcc.Record, cache
 		cache.record, cache.state, cache.remainingCount = record, record.state, 0
 		cache.hasForeignReservation = record.nonce&reservationBit != 0
 	}
+	cache.rememberRecord(appliedRecord{record, stored.Version})
 	return key, stored, cache, decoder.Err()
 }
 
@@ -89,6 +99,8 @@ func (a *attempt) storeSequence(key []byte, stored mvcc.Record, cache *sequenceC
 	cache.record, cache.hasForeignReservation = sequenceRecord{state: ceiling, nonce: a.server.config.Random() &^ reservationBit}, false
 	if cache.remainingCount > 0 {
 		cache.record.nonce |= reservationBit
+	} else if advance, isAdvance := a.request.Body.(*message.AdvanceSequence); isAdvance && advance.RequestID != 0 && a.getDetails().Count == advance.Count {
+		cache.record.nonce = advance.RequestID &^ reservationBit
 	}
 	value := message.EncodeSequenceRecord(ceiling, cache.record.nonce)
 	sizeDelta := int64(len(value) - len(stored.Value))
@@ -130,7 +142,7 @@ func (a *attempt) advanceSequence(advance *message.AdvanceSequence) error {
 		return err
 	}
 	key, stored, cache, err := a.loadSequence(sequence.ID)
-	if err != nil || a.tryRepeatAllocation(advance) {
+	if err != nil || a.tryRepeatAllocation(advance) || a.tryRepeatStoredAllocation(advance, cache, stored.Version) {
 		return err
 	}
 	count := advance.Count
@@ -173,6 +185,8 @@ func (a *attempt) setSequence(set *message.SetSequence) error {
 	key, stored, cache, err := a.loadSequence(set.ID)
 	// A record at or above set.Version is from an earlier delivery, or from a concurrent setval that is ordered after it.
 	if err != nil || stored.Version >= set.Version {
+		return err
+	} else if err := a.useSequenceToken(set); err != nil {
 		return err
 	}
 	if set.Increment != 0 && (kv.Sequence{Increment: set.Increment}).IsBefore(set.State, cache.state) {

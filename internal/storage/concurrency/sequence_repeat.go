@@ -1,6 +1,8 @@
 package concurrency
 
 import (
+	"slices"
+
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -36,5 +38,40 @@ func (a *attempt) tryRepeatAllocation(advance *message.AdvanceSequence) bool {
 	}
 	details := a.getDetails()
 	details.SequenceState.LastValue, details.Count, details.SequenceVersion = last.first, last.count, last.version
+	return true
+}
+
+// maxHistoryLength bounds sequenceCache.history. A quiet sequence stores fewer allocations during a failover.
+const maxHistoryLength = 4 * hotReservationCount
+
+// appliedRecord is a record and the version of the last message.SetSequence before it.
+type appliedRecord struct {
+	sequenceRecord
+	version kv.Version
+}
+
+// rememberRecord keeps record for the repetition of its request, which can arrive after other allocations.
+func (c *sequenceCache) rememberRecord(record appliedRecord) {
+	if record.nonce == 0 || record.nonce&reservationBit != 0 || len(c.history) > 0 && c.history[len(c.history)-1] == record {
+		return
+	} else if len(c.history) == maxHistoryLength {
+		c.history = slices.Delete(c.history, 0, 1)
+	}
+	c.history = append(c.history, record)
+}
+
+// tryRepeatStoredAllocation answers advance if an earlier delivery has stored its values, and reports whether it has. If the
+// sequence has been set since, which changes storedVersion, it may issue those values again.
+func (a *attempt) tryRepeatStoredAllocation(advance *message.AdvanceSequence, cache *sequenceCache, storedVersion kv.Version) bool {
+	index := slices.IndexFunc(cache.history, func(record appliedRecord) bool { return record.nonce == advance.RequestID })
+	if index < 0 || cache.history[index].version != storedVersion {
+		return false
+	}
+	details := a.getDetails()
+	details.SequenceState.LastValue = cache.history[index].state.LastValue - int64(advance.Count-1)*advance.Sequence.Increment
+	details.Count, details.SequenceVersion, details.IsSequenceStored = advance.Count, storedVersion, true
+	if a.view.isHome {
+		a.repeatAcknowledgmentHold()
+	}
 	return true
 }

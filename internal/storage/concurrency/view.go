@@ -44,6 +44,8 @@ type view struct {
 	// lifecycleToken is the current message.LifecycleFence.Token, or zero. tokenWaiters are the reads that let it be used.
 	lifecycleToken uint64
 	tokenWaiters   waitQueue
+	// sequenceTokens has the current message.SetSequence.Token of each sequence that has one.
+	sequenceTokens map[uint32]*sequenceToken
 	// stagedLoad is nil until findLoad.
 	stagedLoad *stagedLoad
 	// stateToken answers message.BeginExport. Every proposal resets it to zero.

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -112,7 +113,8 @@ func (c *transactionCluster) newClient(owner *process) (*kvclient.Client, *clien
 }
 
 func (c *transactionCluster) connectClient(runtime *clientRuntime) *kvclient.Client {
-	return kvclient.New(kvclient.Config{Sender: runtime, Runtime: runtime, HashKey: hashKey, MaxOnePhaseSize: maxOnePhaseSize})
+	settings := clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion))
+	return kvclient.New(kvclient.Config{Sender: runtime, Runtime: runtime, HashKey: hashKey, MaxOnePhaseSize: maxOnePhaseSize, Settings: settings})
 }
 
 // runToCompletion runs task as the only client of a new query node.

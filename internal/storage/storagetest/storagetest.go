@@ -16,6 +16,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -107,6 +108,9 @@ func (c *Cluster) AddDatabase(name string) kv.Database {
 // NewClient returns the client of another query node. The sender defaults to the cluster.
 func (c *Cluster) NewClient(config kvclient.Config) *kvclient.Client {
 	config.HashKey = hashKey
+	if config.Settings == nil {
+		config.Settings = clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion))
+	}
 	if config.Sender == nil {
 		config.Sender = c
 	}
