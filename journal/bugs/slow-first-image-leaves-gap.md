@@ -24,4 +24,5 @@ the record that a checkpoint has for them, and checkpoints keep them. `backup re
 
 ## Open
 
-The blocked write is an inference from the time of that failure. slow_first_image_leaves_gap stays an expected failure until a run has confirmed the second fix.
+slow_first_image_leaves_gap still fails after the second fix, whose cause was an inference. In that run one upload failed, and the gap ended 966 s after the creation, just after the link had become unlimited.
+The error of that upload is unknown, so keep the log of the storage node in the next run.
