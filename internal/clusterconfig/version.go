@@ -30,6 +30,8 @@ const (
 	EarlyAnnouncementVersion Version = 6
 	// LateRequestVersion adds tokens to message.SetSequence, CreateSnapshot and BeginLoad, and an ID to message.AdvanceSequence.
 	LateRequestVersion Version = 6
+	// SpeculativeLockVersion adds message.Locker.IsSpeculative.
+	SpeculativeLockVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -68,7 +69,7 @@ func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) 
 			return 0, err
 		}
 	}
-	if t.needsLongValidation() {
+	if t.needsLongValidation() && t.database.client.config.Settings.IsActive(clusterconfig.SpeculativeLockVersion) {
 		if err := t.validateUnderLocks(ctx); err != nil {
 			return 0, err
 		}

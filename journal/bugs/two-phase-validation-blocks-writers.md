@@ -10,7 +10,7 @@ as unlimited ([cost](../backup-lag.md#cost)), and no commit of the database is e
 **Fix.** A commit whose reads took over 1 s first locks and validates them (`internal/kvclient/long_validation.go`). It then has nothing to validate at its version.
 
 **Regression.** The request for those locks terminated a block that had idled for 30 s after a write. It is now marked as speculative, so home spares idle holders and ends the wait after 1 s.
-Older nodes ignore that field.
+Older nodes ignore that field, so the fix needs cluster version 6.
 
 **Cost.** Two more round trips. A write that would have made such a commit fail now waits for it.
 
