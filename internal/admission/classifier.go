@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"hash/maphash"
 	"sync"
 	"sync/atomic"
 )
@@ -12,26 +11,18 @@ const (
 	MaxCheapCost, MinExpensiveCost = 50 * RequestUnit, ReportThreshold
 	// The allowance is maxOutlierDeficit, and is refilled by the cost of cheap statements over outlierDivisor.
 	maxOutlierDeficit, outlierDivisor = 3 * MinExpensiveCost, 20
-	// A shape is expected to be expensive from minExpensiveCount such executions in a row on. All are once maxShapeCount shapes have had one.
-	minExpensiveCount, maxShapeCount = 2, 32
-	maxUnreportedExpensiveCost       = 5 * MinExpensiveCost
-	maxShapeLength                   = 1 << 10
-	// A shape is also expected to be expensive once such executions have cost maxShapeDeficit more than its cheap ones.
-	maxShapeDeficit = 25 * MinExpensiveCost
+	maxUnreportedExpensiveCost        = 5 * MinExpensiveCost
 )
 
 // Classifier separates the expensive statements of one database on one query node from the cheap ones. A statement's cost is
-// known only after it has run, so at LevelOnlyCheap it also learns which texts to refuse. It is safe for concurrent use.
+// known only after it has run, so at LevelOnlyCheap it also learns which statements to refuse. It is safe for concurrent use.
 type Classifier struct {
 	level                          atomic.Uint32
 	unreportedCost, outlierDeficit atomic.Int64
-	unnamedCount                   atomic.Uint64
 
 	mutex sync.Mutex
-	// expensiveCounts holds, by shape, the expensive statements that have started since the level became LevelOnlyCheap.
-	expensiveCounts map[uint64]int
-	// shapeDeficits holds their cost less that of the later cheap ones, for up to maxShapeCount shapes.
-	shapeDeficits map[uint64]Cost
+	// history has the statements that have started since the level became LevelOnlyCheap.
+	history statementHistory
 }
 
 // SetLevel follows a reply of home.
@@ -43,9 +34,7 @@ func (c *Classifier) SetLevel(level BudgetLevel) {
 	defer c.mutex.Unlock()
 	c.level.Store(uint32(level))
 	if level&LevelOnlyCheap == 0 {
-		c.expensiveCounts, c.shapeDeficits = nil, nil
-	} else if c.expensiveCounts == nil {
-		c.expensiveCounts, c.shapeDeficits = map[uint64]int{}, map[uint64]Cost{}
+		c.history = statementHistory{}
 	}
 }
 
@@ -82,47 +71,16 @@ func (c *Classifier) countAsCheap(cost Cost) bool {
 	return true
 }
 
-func (c *Classifier) recordExecution(text string, cost Cost, isExpensive bool) {
-	shape := hashShape(text)
-	if text == "" {
-		// Such work, as of a COMMIT, cannot be refused by its text, so each counts toward maxShapeCount.
-		shape = c.unnamedCount.Add(1)
-	}
+func (c *Classifier) recordExecution(key statementKey, cost Cost, isExpensive bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	switch {
-	case !isExpensive:
-		delete(c.expensiveCounts, shape)
-		c.addShapeDeficitLocked(shape, -cost)
-	case !c.hasLevel(LevelOnlyCheap) || len(c.expensiveCounts) == maxShapeCount:
+	case !c.hasLevel(LevelOnlyCheap):
+	case isExpensive:
+		c.history.recordExpensive(key, cost)
 	default:
-		c.expensiveCounts[shape]++
-		c.addShapeDeficitLocked(shape, cost)
+		c.history.recordCheap(key, cost)
 	}
-}
-
-func (c *Classifier) addShapeDeficitLocked(shape uint64, cost Cost) {
-	if deficit, isListed := c.shapeDeficits[shape]; deficit+cost <= 0 {
-		delete(c.shapeDeficits, shape)
-	} else if isListed || len(c.shapeDeficits) < maxShapeCount {
-		c.shapeDeficits[shape] = deficit + cost
-	}
-}
-
-var shapeSeed = maphash.MakeSeed()
-
-// hashShape ignores digits and quoted strings, so that texts which differ only in their literals are equal.
-func hashShape(text string) uint64 {
-	var hash maphash.Hash
-	hash.SetSeed(shapeSeed)
-	isQuoted := false
-	for _, character := range []byte(text[:min(len(text), maxShapeLength)]) {
-		isQuoted = isQuoted != (character == '\'')
-		if !isQuoted && (character < '0' || character > '9') {
-			_ = hash.WriteByte(character) // It never fails.
-		}
-	}
-	return hash.Sum64()
 }
 
 // classifiedStatement is a meter's work since startCost, of which expensiveCost has gone to the classifier.
@@ -131,12 +89,11 @@ type classifiedStatement struct {
 	startCost, expensiveCost Cost
 	// startStalledCost is the part of startCost that the watchdog has reported. Its Owner classifies such cost.
 	startStalledCost Cost
-	// text is set only if the statement has started at LevelOnlyCheap, and isNamed at any level.
-	text    string
-	isNamed bool
-	// hasRun is set by StepStatement.
-	hasRun   bool
-	isExempt bool
+	// key is set only if the statement has started at LevelOnlyCheap.
+	key statementKey
+	// hasRun is set by StepStatement and StartCommit. isCommit is set if the work began with the latter.
+	hasRun, isCommit bool
+	isExempt         bool
 }
 
 func (s *classifiedStatement) getOwnStartCost() Cost { return s.startCost - s.startStalledCost }
@@ -144,8 +101,8 @@ func (s *classifiedStatement) getOwnStartCost() Cost { return s.startCost - s.st
 // SetClassifier precedes the first statement. Without one, all of a meter's work is cheap.
 func (m *Meter) SetClassifier(classifier *Classifier) { m.statement.classifier = classifier }
 
-// SwitchStatement classifies the work since the last call. The next work is for text, or for no statement if that is empty.
-func (m *Meter) SwitchStatement(text string) {
+// SwitchStatement classifies the work since the last call, and starts work that has no name yet.
+func (m *Meter) SwitchStatement() {
 	ended, classifier := m.statement, m.statement.classifier
 	if classifier == nil {
 		return
@@ -156,27 +113,53 @@ func (m *Meter) SwitchStatement(text string) {
 	if isExpensive {
 		classifier.AddExpensiveCost(max(0, m.statement.getOwnStartCost()-ended.getOwnStartCost()-ended.expensiveCost))
 	}
-	// A cheap parse or a refusal says nothing about the execution.
-	if ended.text != "" && (isExpensive || cost <= MaxCheapCost && ended.hasRun) || !ended.isNamed && cost >= MinExpensiveCost {
-		classifier.recordExecution(ended.text, cost, isExpensive)
+	if ended.hasRun {
+		m.owedCost = m.statement.getOwnStartCost()
 	}
-	m.NameStatement(text)
+	if ended.hasRun && !ended.isCommit && !m.hasWritten {
+		m.commitShape = ended.key.shape
+	}
+	switch {
+	// A COMMIT is never refused, so the text that has caused its work is.
+	case ended.isCommit && m.commitShape != 0:
+		classifier.recordExecution(statementKey{shape: m.commitShape}, cost, isExpensive)
+	// A cheap parse or a refusal says nothing about the execution.
+	case ended.key.shape != 0 && (isExpensive || cost <= MaxCheapCost && ended.hasRun):
+		// The expensive bucket decides on a statement's further cost.
+		classifier.recordExecution(ended.key, min(cost, MinExpensiveCost), isExpensive)
+	}
 }
 
-// NameStatement precedes the parsing or planning of text. It does nothing within another statement.
-func (m *Meter) NameStatement(text string) {
-	if m.statement.hasRun {
-		return
+// NeedsName reports whether NameStatement has an effect: at LevelOnlyCheap, and not within another statement.
+func (m *Meter) NeedsName() bool {
+	return !m.statement.hasRun && m.statement.classifier.hasLevel(LevelOnlyCheap)
+}
+
+// NameStatement precedes the parsing, planning or execution of text. argumentHash is zero without arguments.
+func (m *Meter) NameStatement(text string, argumentHash uint64) {
+	if m.NeedsName() {
+		m.statement.key = makeStatementKey(text, argumentHash)
 	}
-	m.statement.isNamed = text != ""
-	if m.statement.classifier.hasLevel(LevelOnlyCheap) {
-		m.statement.text = text
+}
+
+// RecordWrite attributes the work of the transaction's COMMIT to the running statement.
+func (m *Meter) RecordWrite() {
+	if !m.statement.isCommit {
+		m.commitShape, m.hasWritten = m.statement.key.shape, true
+	}
+}
+
+// DiscardRefusedCost makes a refusal free. It keeps the unreported cost of all statements that have run.
+func (m *Meter) DiscardRefusedCost() {
+	if !m.statement.hasRun {
+		m.unreportedCost -= min(m.unreportedCost, max(0, m.totalCost-m.owedCost))
+		m.owedCost = max(m.owedCost, m.totalCost)
 	}
 }
 
 // SwitchToExemptStatement is SwitchStatement for one whose first maxExemptCost is never refused.
 func (m *Meter) SwitchToExemptStatement() {
-	m.SwitchStatement("")
+	m.SwitchStatement()
 	m.statement.isExempt = true
 }
 
@@ -195,13 +178,21 @@ func (m *Meter) ClassifyRunningCost() {
 	}
 }
 
+// IsExpensive reports whether ClassifyRunningCost has passed on cost of the statement, in any of its transactions.
+func (m *Meter) IsExpensive() bool { return m.statement.expensiveCost > 0 }
+
+// IsExpensiveInDebt reports whether the statement is expensive at LevelOnlyCheap.
+func (m *Meter) IsExpensiveInDebt() bool {
+	return m.IsExpensive() && m.statement.classifier.hasLevel(LevelOnlyCheap)
+}
+
 // IsExpectedExpensive reports whether the statement must be admitted as an expensive one before it starts.
 func (m *Meter) IsExpectedExpensive() bool {
-	if m.statement.text == "" {
+	if m.statement.key.shape == 0 {
 		return false
 	}
-	classifier, shape := m.statement.classifier, hashShape(m.statement.text)
+	classifier := m.statement.classifier
 	classifier.mutex.Lock()
 	defer classifier.mutex.Unlock()
-	return len(classifier.expensiveCounts) == maxShapeCount || classifier.expensiveCounts[shape] >= minExpensiveCount || classifier.shapeDeficits[shape] >= maxShapeDeficit
+	return classifier.history.isExpectedExpensive(m.statement.key)
 }

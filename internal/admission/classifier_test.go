@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -11,8 +12,8 @@ import (
 func runClassified(classifier *Classifier, text string, requestUnits Cost) bool {
 	meter := NewUnlimitedMeter()
 	meter.SetClassifier(classifier)
-	meter.SwitchStatement(text)
-	defer meter.SwitchStatement("")
+	meter.NameStatement(text, 0)
+	defer meter.SwitchStatement()
 	if meter.IsExpectedExpensive() {
 		return false
 	}
@@ -41,17 +42,19 @@ func TestOutliersAreCheapOnlyAmongCheapStatements(t *testing.T) {
 func TestClassifierLearnsExpensiveShapesWhileTheyAreRefused(t *testing.T) {
 	var classifier Classifier
 	classifier.SetLevel(LevelOnlyCheap)
-	require.True(t, runClassified(&classifier, "scan 1 'a'", 1000))
-	require.True(t, runClassified(&classifier, "scan 22 'b'", 1000))
+	for index := range minShapeExpensiveCount {
+		require.True(t, runClassified(&classifier, fmt.Sprintf("scan %d 'x%x' (%s)", index, index, strings.Repeat("$1, ", index)), 1000))
+	}
 	for range 3 {
 		require.False(t, runClassified(&classifier, "scan 3 'cd'", 1000))
 		require.True(t, runClassified(&classifier, "read", 1000))
 		require.True(t, runClassified(&classifier, "read", 1))
 	}
-	for length := range maxShapeCount {
+	for length := range maxExpensiveShapeCount {
 		runClassified(&classifier, strings.Repeat("x", 1+length), 1000)
 	}
 	require.False(t, runClassified(&classifier, "unknown", 1000))
+	require.True(t, runClassified(&classifier, "read", 1))
 	classifier.SetLevel(LevelElastic)
 	require.True(t, runClassified(&classifier, "scan 1 'a'", 1000))
 }
@@ -61,27 +64,28 @@ func TestStalledAndNestedWorkBelongsToItsStatement(t *testing.T) {
 	classifier.SetLevel(LevelOnlyCheap)
 	meter := NewUnlimitedMeter()
 	meter.SetClassifier(&classifier)
-	for meter.SwitchStatement("loop"); meter.totalCost < 10*RequestUnit && !meter.IsExpectedExpensive(); meter.SwitchStatement("loop") {
+	for meter.NameStatement("loop", 0); meter.totalCost < 10*RequestUnit && !meter.IsExpectedExpensive(); meter.NameStatement("loop", 0) {
 		meter.statement.hasRun = true
-		meter.NameStatement("nested")
+		meter.NameStatement("nested", 0)
 		meter.Charge(RequestUnit)
 		meter.watch.reportedCost.Add(int64(MinExpensiveCost))
+		meter.SwitchStatement()
 	}
 	require.Equal(t, minExpensiveCount*RequestUnit, classifier.TakeExpensiveCost())
 }
 
 func TestConcurrentExecutionsOfOneTextSpareOtherTexts(t *testing.T) {
 	var classifier Classifier
-	meters := make([]*Meter, 2*maxShapeCount)
+	meters := make([]*Meter, 2*maxExpensiveShapeCount)
 	for index := range meters {
 		meters[index] = NewUnlimitedMeter()
 		meters[index].SetClassifier(&classifier)
-		meters[index].SwitchStatement("scan")
+		meters[index].NameStatement("scan", 0)
 	}
 	classifier.SetLevel(LevelOnlyCheap)
 	for _, meter := range meters {
 		meter.Charge(1000 * RequestUnit)
-		meter.SwitchStatement("")
+		meter.SwitchStatement()
 	}
 	require.True(t, runClassified(&classifier, "read", 1))
 }
@@ -90,8 +94,8 @@ func TestCheapExecutionsBoundTheExpensiveOnesOfTheirText(t *testing.T) {
 	for cheapCount, isExpectedToRun := range map[int]bool{1: false, 100: true} {
 		var classifier Classifier
 		classifier.SetLevel(LevelOnlyCheap)
-		for range 100 {
-			runClassified(&classifier, "page 100000", 400)
+		for index := range 100 {
+			runClassified(&classifier, fmt.Sprint("page ", 100000+index), 400)
 			for range cheapCount {
 				runClassified(&classifier, "page 1", 5)
 			}
@@ -99,4 +103,59 @@ func TestCheapExecutionsBoundTheExpensiveOnesOfTheirText(t *testing.T) {
 		require.Equal(t, isExpectedToRun, runClassified(&classifier, "page 1", 5), "cheapCount %d", cheapCount)
 		require.True(t, runClassified(&classifier, "read", 1))
 	}
+}
+
+func TestExpensiveStatementSparesOtherArgumentsAndOtherEndings(t *testing.T) {
+	for _, prefixLength := range []int{0, 2000, 60_000} {
+		var classifier Classifier
+		classifier.SetLevel(LevelOnlyCheap)
+		prefix := strings.Repeat("x", prefixLength)
+		for index := range 2 * minShapeExpensiveCount {
+			runClassified(&classifier, fmt.Sprint(prefix, "search ", index), 1000)
+			require.Equal(t, index < minExpensiveCount, runClassified(&classifier, prefix+"customer 1", 50_000))
+		}
+		require.False(t, runClassified(&classifier, prefix+"search 1000", 1000))
+		require.True(t, runClassified(&classifier, prefix+"customer 2", 1))
+	}
+}
+
+func TestExpensiveCommitsRefuseOnlyTheTextThatWrote(t *testing.T) {
+	var classifier Classifier
+	classifier.SetLevel(LevelOnlyCheap)
+	meter := NewUnlimitedMeter()
+	meter.SetClassifier(&classifier)
+	for range minShapeExpensiveCount {
+		for _, text := range []string{"insert", "read"} {
+			meter.NameStatement(text, 0)
+			require.False(t, meter.IsExpectedExpensive(), text)
+			meter.statement.hasRun = true
+			meter.Charge(RequestUnit)
+			if text == "insert" {
+				meter.RecordWrite()
+			}
+			meter.SwitchStatement()
+		}
+		meter.StartCommit(4000 * RequestUnit)
+		meter.Charge(1000 * RequestUnit)
+		meter.EndCommit()
+		meter.SwitchStatement()
+	}
+	require.False(t, runClassified(&classifier, "insert", 1))
+	require.True(t, runClassified(&classifier, "read", 1))
+	require.True(t, runClassified(&classifier, "unknown", 1))
+}
+
+func TestRefusalKeepsTheCostOfEarlierStatements(t *testing.T) {
+	meter := NewUnlimitedMeter()
+	meter.SetClassifier(new(Classifier))
+	meter.statement.hasRun = true
+	meter.Charge(40 * RequestUnit)
+	for range 10 {
+		meter.SwitchStatement()
+		meter.Charge(5 * RequestUnit)
+		meter.DiscardRefusedCost()
+		// This is the cost of the error's reply, which the next refusal discards.
+		meter.Charge(RequestUnit)
+	}
+	require.Equal(t, 41*RequestUnit, meter.TakeUnreportedCost())
 }

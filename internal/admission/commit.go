@@ -17,6 +17,9 @@ type commitState struct {
 // StartCommit begins a COMMIT. allowance must be positive.
 func (m *Meter) StartCommit(allowance Cost) {
 	m.commit.allowance.Store(int64(allowance))
+	if !m.statement.hasRun {
+		m.statement.hasRun, m.statement.isCommit = true, true
+	}
 	m.commit.startCost, m.commit.admittedCost = m.totalCost, m.totalCost+allowance
 }
 
@@ -31,8 +34,9 @@ func (m *Meter) SetCommitted(isCommitted bool) {
 // IsCommitted returns the last argument of SetCommitted.
 func (m *Meter) IsCommitted() bool { return m.commit.isCommitted.Load() }
 
-// EndCommit ends a COMMIT, if one is running.
+// EndCommit follows a transaction. It ends its COMMIT, if one is running.
 func (m *Meter) EndCommit() {
+	m.hasWritten = false
 	if m.IsCommitting() {
 		m.commit.allowance.Store(0)
 	}

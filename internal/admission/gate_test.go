@@ -161,3 +161,22 @@ func TestRoundAdmitsFewerExpensiveStatements(t *testing.T) {
 	share.AddGatedCost(Cost(time.Second))
 	require.Len(t, g.dispatch(admittedPerProcessor), admittedPerProcessor/maxWeight)
 }
+
+func TestLaterStatementWaitsAtGateAndIsNeverShed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, share := NewScheduler(clock.System, 1), new(Share)
+		scheduler.gate.isClosed.Store(true)
+		meter, results := NewMeter(scheduler, share, nil), make(chan error, 1)
+		go func() {
+			meter.Start(t.Context())
+			defer meter.Stop()
+			results <- meter.WaitForLaterTurn()
+		}()
+		for _, isShed := range []bool{true, true, false} {
+			synctest.Wait()
+			require.Empty(t, results)
+			share.gate.releaseFirst(isShed)
+		}
+		require.NoError(t, <-results)
+	})
+}

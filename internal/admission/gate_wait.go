@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -40,6 +41,18 @@ func (m *Meter) WaitForTurn() (err error) {
 	return err
 }
 
+// WaitForLaterTurn is WaitForTurn for a later statement of a transaction, which is never shed.
+func (m *Meter) WaitForLaterTurn() error {
+	for !m.hasTurn && !m.hasSlot && m.IsSaturated() && m.scheduler.gate.isClosed.Load() {
+		err := m.waitInGateQueue(m.scheduler.clock.Now() + statementQueueTimeout)
+		m.hasTurn = err == nil
+		if !errors.Is(err, errOverloaded) {
+			return err
+		}
+	}
+	return nil
+}
+
 // EndTurn precedes the client's next request.
 func (m *Meter) EndTurn() { m.hasTurn = false }
 
@@ -53,6 +66,11 @@ func (m *Meter) waitAtGate() error {
 			return err
 		}
 	}
+	return m.waitInGateQueue(deadline)
+}
+
+func (m *Meter) waitInGateQueue(deadline time.Duration) error {
+	s := m.scheduler
 	m.share.SetAutoscaled(m.statement.classifier.hasLevel(LevelAutoscaled))
 	if s.gate.enqueue(m.share, m, deadline) {
 		if err := m.awaitGrant(func() bool { return s.gate.withdraw(m.share, m) }); err != nil {

@@ -90,11 +90,16 @@ func (l *Limiter) Charge(budget Budget, cost Cost, now time.Duration) {
 }
 
 // MarkExpensive moves cost, which Charge takes, from the ceiling to the expensive bucket, so that its debt refuses no cheap statement.
+// What exceeds that bucket's maximum debt stays, so all work is in one of the two, however it has been classified and admitted.
+// One call leaves at most a quarter of the ceiling's burst, because the commit of one backfill can cost any amount.
 func (l *Limiter) MarkExpensive(budget Budget, cost Cost, now time.Duration) {
 	if cost == 0 || !l.canAutoscale(budget) {
 		return
 	}
+	l.expensive.Charge(budget, 0, now)
+	previousDeficit := l.expensive.Deficit
 	l.expensive.Charge(budget, cost, now)
+	cost = max(l.expensive.Deficit-previousDeficit, Cost(max(0, float64(cost)-budget.getCeiling().getBurst()/4)))
 	debt := float64(l.ceiling.Deficit) - budget.getCeiling().getBurst()
 	l.ceiling.Deficit = max(0, l.ceiling.Deficit-cost)
 	if debt > 0 && debt <= float64(cost) {

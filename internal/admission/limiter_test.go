@@ -74,3 +74,17 @@ func TestRunawaysAboveTheMaximumRateSpareCheapWork(t *testing.T) {
 		require.Zero(t, limiter.Admit(elasticBudget, StageNew, 0, 0))
 	}
 }
+
+func TestMaximumRateBoundsExpensiveWorkThatIsAdmittedAsCheap(t *testing.T) {
+	const cost, duration = 100 * RequestUnit, 100 * time.Second
+	var limiter Limiter
+	var servedCost Cost
+	for now := time.Duration(0); now < duration; now += time.Millisecond {
+		if !limiter.Admit(elasticBudget, StageNew, 0, now).IsRefused {
+			limiter.Charge(elasticBudget, cost, now)
+			limiter.MarkExpensive(elasticBudget, cost, now)
+			servedCost += cost
+		}
+	}
+	require.InEpsilon(t, elasticBudget.MaxRUPerSecond+elasticBudget.RUPerSecond, servedCost.ToRequestUnits()/duration.Seconds(), 0.05)
+}

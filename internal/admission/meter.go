@@ -42,6 +42,12 @@ type Meter struct {
 	statement classifiedStatement
 	ctx       context.Context // Step is called from loops that have no context.
 
+	// owedCost is the part of totalCost that DiscardRefusedCost leaves.
+	owedCost Cost
+	// commitShape is that of the transaction's last statement that wrote, if hasWritten is set, or else of its last one.
+	commitShape uint64
+	hasWritten  bool
+
 	remainingSteps int
 	// stepAllowance is what remains of the limit of RunWithStepLimit, if hasStepLimit is set.
 	stepAllowance int

@@ -405,3 +405,26 @@ func TestShortIndexScanCostsTheSameFromTheScanCache(t *testing.T) {
 	}
 	require.InEpsilon(t, uncachedCost, measureScan(), 0.1)
 }
+
+func TestSmallBlocksTogetherStayWithinTheStorageCeiling(t *testing.T) {
+	const budgetSize, rowSize = 128 << 10, 60_000
+	cluster := storagetest.NewCluster(t)
+	database := cluster.AddDatabase("test")
+	setBudget(t, cluster, 1e9, 1e9, budgetSize)
+	var admitted []kv.Txn
+	for key := range int(admission.GetStorageCeiling(budgetSize)/rowSize) + 1 {
+		block := beginTxn(database, true)
+		require.NoError(t, block.Put(makeKey(key), make([]byte, rowSize)))
+		if err := block.Check(ctx); err != nil {
+			require.ErrorContains(t, err, overStorageBudget)
+			block.Rollback()
+		} else {
+			admitted = append(admitted, block)
+		}
+	}
+	require.Greater(t, len(admitted), 100)
+	require.LessOrEqual(t, int64(len(admitted)*rowSize), admission.GetStorageCeiling(budgetSize))
+	for _, block := range admitted {
+		requireCommit(t, block)
+	}
+}

@@ -45,6 +45,10 @@ func (a *costAccount) attachProgress(request *message.Request) {
 		request.Stage = admission.StageCommit
 	} else if a.stage == admission.StageRunning {
 		request.StatementCost = a.meter.GetTotalCost() - a.statementStartCost
+		// A statement can span transactions. Whatever is charged as expensive must be admitted as expensive.
+		if a.meter.IsExpensive() {
+			request.StatementCost = max(request.StatementCost, admission.MinExpensiveCost)
+		}
 	}
 }
 

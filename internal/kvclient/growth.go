@@ -14,7 +14,7 @@ import (
 
 // Clients ignore an error at COMMIT, so the storage budget is checked at the statements of a block. The size of the
 // written values bounds the growth from above, at no cost. Only if that bound does not fit is the growth measured. A large
-// block also reserves its growth at home, which bounds what concurrent blocks can add together.
+// block, or one of many, also reserves its growth at home, which bounds what concurrent blocks can add together.
 
 const (
 	// recordOverhead is what a buffered write takes on disk, beyond its key and value.
@@ -23,6 +23,8 @@ const (
 	// the time of all measurements stays linear in its size. In between, an increment tracks its growth.
 	smallBufferSize  = 64 << 10
 	remeasureDivisor = 32
+	// maxUnreservedSize bounds the growth that the blocks of a database on one query node have not reserved.
+	maxUnreservedSize = 512 << 10
 	// maxMeasuredSpanCount bounds the spans of one message.Measure.
 	maxMeasuredSpanCount = 1024
 )
@@ -38,6 +40,8 @@ type growth struct {
 	checkedSize int64
 	// reservedSize is the growth that home has last accepted.
 	reservedSize int64
+	// unreservedSize is the part of budgetState.unreservedSize that is this transaction's.
+	unreservedSize int64
 	// increment is nil unless it covers every write since the last measurement.
 	increment *growthIncrement
 }
@@ -111,6 +115,7 @@ func (g *growth) bufferWrite(key []byte, added version) error {
 	if t.writes.isEmpty() {
 		g.releaseBufferedSize()
 	}
+	t.meter.RecordWrite()
 	// The increment ends with a failed write, and once a measurement is cheap beside the writes since the last.
 	increment := g.increment
 	g.increment = nil
@@ -147,7 +152,22 @@ func (g *growth) releaseBufferedSize() {
 	if g.bufferedSize != 0 {
 		g.txn.database.budget.bufferedSize.Add(-g.bufferedSize)
 	}
+	g.setUnreservedSize(0)
 	*g = growth{txn: g.txn}
+}
+
+// setUnreservedSize returns the new sum of the database's transactions on this node, or zero if size is unchanged.
+func (g *growth) setUnreservedSize(size int64) (totalSize int64) {
+	if size != g.unreservedSize {
+		totalSize, g.unreservedSize = g.txn.database.budget.unreservedSize.Add(size-g.unreservedSize), size
+	}
+	return totalSize
+}
+
+// needsReservation reports whether a block has outgrown its reservation, and is large or one of many.
+func (g *growth) needsReservation() bool {
+	excessSize := g.getBound() - max(0, g.reservedSize)
+	return g.txn.locks.isInteractive() && excessSize > 0 && (g.getBound() > smallBufferSize || g.setUnreservedSize(excessSize) > maxUnreservedSize)
 }
 
 // invalidateMeasurement follows a rollback to a savepoint, which may have undone deletions.
@@ -172,8 +192,7 @@ func (g *growth) checkStorageBudget(ctx context.Context) error {
 		return nil
 	}
 	isMeasuredLately := g.bufferedSize > smallBufferSize && g.addedSize < g.bufferedSize/remeasureDivisor
-	needsReservation := t.locks.isInteractive() && g.getBound() > max(smallBufferSize, g.reservedSize)
-	if needsReservation && !isMeasuredLately || g.mayExceedStorageBudget() {
+	if g.needsReservation() && !isMeasuredLately || g.mayExceedStorageBudget() {
 		if err := t.retryRouting(ctx, func() error { return g.admitGrowth(ctx, isMeasuredLately) }); err != nil {
 			return err
 		}
@@ -250,6 +269,7 @@ func (g *growth) reserveGrowth(ctx context.Context, check *message.CheckGrowth) 
 	err := g.txn.call(ctx, g.txn.database.prefix, &message.Request{Body: check}, new(message.Response))
 	if err == nil {
 		g.reservedSize = check.SizeDelta - check.DroppedSize
+		g.setUnreservedSize(0)
 	}
 	return err
 }

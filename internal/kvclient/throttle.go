@@ -24,8 +24,8 @@ type budgetState struct {
 	// These are from the last reply of home.
 	storageBytes, maxStorageSize atomic.Int64
 	isOverWriteVolume            atomic.Bool
-	// bufferedSize is the sum of txn.growth.bufferedSize.
-	bufferedSize atomic.Int64
+	// These are the sums of the fields of txn.growth.
+	bufferedSize, unreservedSize atomic.Int64
 }
 
 // attachReports adds to a request for home what it has not been told yet.

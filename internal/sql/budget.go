@@ -27,10 +27,25 @@ func (s *Session) logThrottle() {
 // that keeps asking would never be admitted again.
 func (s *Session) checkBudget() error {
 	s.unadmittedStepCount = 0
-	if err := s.admitWork(s.runner.GetStage()); err != nil || !s.runner.IsNewWork() {
+	if err := s.admitWork(s.runner.GetStage()); err != nil {
 		return err
+	} else if s.runner.IsNewWork() {
+		return s.meter.WaitForTurn()
+	} else if s.runner.IsLongTransaction() && !s.meter.IsCommitting() {
+		return s.meter.WaitForLaterTurn()
 	}
-	return s.meter.WaitForTurn()
+	return nil
+}
+
+// PaceRoutine admits the next transaction of an expensive routine like a later statement, which holds the routine to the base rate.
+func (c *connection) PaceRoutine() error {
+	c.meter.ClassifyRunningCost()
+	if !c.meter.IsExpensiveInDebt() {
+		return nil
+	}
+	c.meter.Pause()
+	defer c.meter.Resume()
+	return c.tenant.Storage.ReportRunningCost(c.environment.StatementContext, admission.StageNextStatement, c.meter.TakeUnreportedCost(), admission.MinExpensiveCost)
 }
 
 // PaceActivityQuery lets a throttled app find and cancel its statements, at the rate of its logins.
@@ -66,7 +81,7 @@ func (s *Session) waitBeforeBinding(statementName string) error {
 func (s *Session) admitWork(stage admission.Stage) error {
 	err := s.tenant.Storage.AdmitStatement(s.environment.StatementContext, s.environment.Meter, stage)
 	if err != nil {
-		s.meter.TakeUnreportedCost()
+		s.meter.DiscardRefusedCost()
 	}
 	return err
 }

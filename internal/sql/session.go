@@ -118,7 +118,7 @@ func (s *Session) Close() {
 
 func (s *Session) releaseResources() {
 	s.meter.Stop()
-	s.meter.SwitchStatement("")
+	s.meter.SwitchStatement()
 	s.runner.Close()
 	s.executor.Portals.Close()
 	s.buffer.ReleaseCharge()
@@ -136,7 +136,7 @@ func (s *Session) Resume() {
 func (s *Session) Suspend() {
 	s.stopStatementTimer()
 	s.meter.Stop()
-	s.meter.SwitchStatement("")
+	s.meter.SwitchStatement()
 	s.buffer.Release()
 	s.publishIdle()
 	s.executor.ReleaseActivity()

@@ -77,7 +77,7 @@ func (a *Authenticator) CheckPassword(ctx context.Context, name string, verifier
 
 func (a *Authenticator) matchPassword(ctx context.Context, name string, verifier []byte, password string) (bool, error) {
 	expected, err := decodeVerifier(verifier)
-	if err != nil {
+	if err != nil || len(password) > MaxRolePasswordLength {
 		return false, err
 	}
 	key := a.computeDigest("password", string(expected.StoredKey), password)

@@ -28,8 +28,14 @@ var (
 	md5SecretPattern   = regexp.MustCompile(`^md5[0-9a-f]{32}$`)
 )
 
+// MaxRolePasswordLength bounds the input of SASLprep, which cannot be interrupted and may expand it 11 times.
+const MaxRolePasswordLength = 8 << 10
+
 // MakeRoleVerifier returns the verifier for a PASSWORD clause, which holds a password or, as psql's \password sends, a SCRAM secret.
 func MakeRoleVerifier(text string) ([]byte, error) {
+	if len(text) > MaxRolePasswordLength {
+		return nil, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "password has %d bytes, expected at most %d", len(text), MaxRolePasswordLength).MarkRestriction()
+	}
 	parts := scramSecretPattern.FindStringSubmatch(text)
 	if md5SecretPattern.MatchString(text) {
 		return nil, sqlstate.Unsupportedf("an MD5 password")

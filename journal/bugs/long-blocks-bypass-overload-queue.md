@@ -2,11 +2,13 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** One autoscaled app whose statements run in long blocks delays a neighbor's reads a hundredfold.
+**How it showed.** One autoscaled app whose statements run in long blocks delays a neighbor's reads a hundredfold.
 
-**Cause,** as read in the code. `Session.checkBudget` (`internal/sql/budget.go`) calls `Meter.WaitForTurn` only for a transaction's first statement, and a statement below 200 us takes no
+**Cause.** `Session.checkBudget` (`internal/sql/budget.go`) calls `Meter.WaitForTurn` only for a transaction's first statement, and a statement below 200 us takes no
 slot. The later statements of the blocks fill Go's run queue, which the neighbor passes through several times for each statement. Autoscaling lets them take five processors.
 
-**Open.** No fix has been tried.
+**Fix.** From its 17th statement on, a transaction waits in the overload queue before each statement, and is never shed there.
 
-**Test.** The expected failure test/bugs/containment/long_blocks_bypass_overload_queue.
+**Cost.** On a saturated node, a long block holds its locks for longer.
+
+**Tests.** `TestLaterStatementWaitsAtGateAndIsNeverShed` and test/bugs/containment/long_blocks_bypass_overload_queue.

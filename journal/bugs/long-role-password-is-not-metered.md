@@ -2,11 +2,13 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** CREATE ROLE with a long PASSWORD runs outside the budget, the scheduler, `statement_timeout` and the memory accounts.
+**How it showed.** CREATE ROLE with a long PASSWORD runs outside the budget, the scheduler, `statement_timeout` and the memory accounts.
 
-**Cause,** as read in the code. `executor.setPassword` (`internal/sql/ddl/role_password.go`) charges a constant, and pauses the meter around `tenant.MakeRoleVerifier`, which normalizes a
+**Cause.** `executor.setPassword` (`internal/sql/ddl/role_password.go`) charges a constant, and pauses the meter around `tenant.MakeRoleVerifier`, which normalizes a
 password of any length. The watchdog does not inspect a paused meter.
 
-**Open.** No fix has been tried.
+**Fix.** A role's password has at most 8 KiB, and is charged by its length. A longer one gives `54000`. A longer cleartext password of a login is wrong without being normalized.
 
-**Test.** The expected failure test/bugs/containment/long_role_password_is_not_metered.
+**Cost.** PostgreSQL accepts longer passwords. A role that already has one can log in only with SCRAM.
+
+**Tests.** `TestLongRolePasswordIsRefused` and test/bugs/containment/long_role_password_is_not_metered.

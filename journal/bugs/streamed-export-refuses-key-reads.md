@@ -2,11 +2,12 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** On the default budget, one export that streams its rows through a portal makes all of the database's statements fail with `53400`.
+**How it showed.** On the default budget, one export that streams its rows through a portal makes all of the database's statements fail with `53400`.
 
-**Cause,** as read in the code. `Executor.ResumePortal` (`internal/sql/command/executor.go`) and COMMIT do not name their statement, and `Classifier.recordExecution`
+**Cause.** `Executor.ResumePortal` (`internal/sql/command/executor.go`) and COMMIT do not name their statement, and `Classifier.recordExecution`
 (`internal/admission/classifier.go`) gives each unnamed execution a new shape.
 
-**Open.** No fix has been tried.
+**Fix.** A [batch](portal-batches-escape-budget.md) has the text of its portal. The cost of a `COMMIT` counts toward the text that last wrote in its block. Other work without a text refuses nothing, and is bounded by the
+[maximum rate](committing-loop-escapes-budget.md). Even 32 expensive shapes no longer refuse a shape that has run cheaply.
 
-**Test.** The expected failure test/bugs/containment/streamed_export_refuses_key_reads.
+**Tests.** `TestExpensiveCommitsRefuseOnlyTheTextThatWrote`, `TestPortalBatchesAreHeldToTheBaseRateAndSpareOtherStatements` and test/bugs/containment/streamed_export_refuses_key_reads.

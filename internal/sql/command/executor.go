@@ -5,6 +5,7 @@ package command
 import (
 	"cmp"
 	"context"
+	"hash/maphash"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -34,6 +35,8 @@ type Connection interface {
 	CheckBudget() error
 	// PaceActivityQuery replaces CheckBudget for compiler.Statement.IsActivity.
 	PaceActivityQuery()
+	// PaceRoutine follows a COMMIT or a ROLLBACK in a routine.
+	PaceRoutine() error
 	// RecordRepetition attributes the cost of a retry or a replay to an earlier statement than the client is executing.
 	RecordRepetition(repeated *compiler.Statement, cost admission.Cost)
 	// TimeRepetition gives such a statement a statement_timeout of its own, and stops the running one's until endRepetition.
@@ -171,6 +174,10 @@ func (e *Executor) ResumePortal(p *portal.Portal, options portal.Options) error 
 	if !p.Result.ReturnsRows || p.HasUndeliveredRows {
 		return portal.ErrNotRunnable
 	}
+	// Each batch is a statement of its own, as a FETCH is.
+	if err := e.admitStatement(p); err != nil {
+		return err
+	}
 	if err := e.prepareFetch(); err != nil {
 		return err
 	}
@@ -188,7 +195,8 @@ func (e *Executor) checkNotFailed(candidate *compiler.Statement) error {
 
 // admitStatement checks the transaction's state and the budget, except for a statement that starts or ends a
 // transaction or a savepoint, that releases resources, or that has been admitted before it joined a batch.
-func (e *Executor) admitStatement(source *compiler.Statement) error {
+func (e *Executor) admitStatement(p *portal.Portal) error {
+	source := p.Statement
 	if source == compiler.EmptyStatement || source.CanEndFailure() || e.Runner.Autocommit.IsInSharedTransaction() {
 		return nil
 	} else if source.DefinesOrReleasesSavepoint() || source.ClosesCursorOrPrepared() {
@@ -200,15 +208,28 @@ func (e *Executor) admitStatement(source *compiler.Statement) error {
 		return err
 	} else if source.IsActivity() {
 		e.connection.PaceActivityQuery()
-	} else if err := e.checkBudget(source); err != nil {
+	} else if err := e.checkBudget(p); err != nil {
 		return err
 	}
 	return e.environment.Meter.StepStatement()
 }
 
-func (e *Executor) checkBudget(source *compiler.Statement) error {
-	e.environment.Meter.SwitchStatement(source.Text)
+func (e *Executor) checkBudget(p *portal.Portal) error {
+	meter := e.environment.Meter
+	meter.SwitchStatement()
+	if meter.NeedsName() {
+		meter.NameStatement(p.Statement.Text, hashArguments(p.Arguments))
+	}
 	return e.connection.CheckBudget()
+}
+
+var argumentSeed = maphash.MakeSeed()
+
+func hashArguments(arguments []compiler.Argument) (hash uint64) {
+	for _, argument := range arguments {
+		hash = maphash.Comparable(argumentSeed, [2]uint64{hash, maphash.Comparable(argumentSeed, argument)})
+	}
+	return hash
 }
 
 func canShareCheck(source *compiler.Statement) bool {
@@ -217,7 +238,7 @@ func canShareCheck(source *compiler.Statement) bool {
 
 // startPortal runs a utility statement, or starts a query.
 func (e *Executor) startPortal(p *portal.Portal) error {
-	if err := e.admitStatement(p.Statement); err != nil {
+	if err := e.admitStatement(p); err != nil {
 		return err
 	}
 	// Only a write or the commit can share the check of earlier writes. Other statements can have lasting effects.
@@ -263,7 +284,7 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 		return err
 	}
 	if p.Statement.IsExemptQuery() && !hasCheapArguments(p, compiled) {
-		if err := e.checkBudget(p.Statement); err != nil {
+		if err := e.checkBudget(p); err != nil {
 			return err
 		}
 	}
@@ -334,7 +355,7 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	}
 	if p.Statement.IsExemptQuery() && (compiled.CallsUserFunctions || len(compiled.TypeDefinerOIDs) > 0) {
 		// The database defines a function or a type with one of the exempt names.
-		if err := e.checkBudget(p.Statement); err != nil {
+		if err := e.checkBudget(p); err != nil {
 			return err
 		}
 	}

@@ -127,7 +127,10 @@ func (h *host) EndTransaction(isCommit, isChained bool, loopCursorNames []string
 			return err
 		}
 	}
-	return h.Runner.EndRoutineTransaction(isCommit, isChained)
+	if err := h.Runner.EndRoutineTransaction(isCommit, isChained); err != nil {
+		return err
+	}
+	return h.connection.PaceRoutine()
 }
 
 func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (bool, error) {

@@ -204,7 +204,7 @@ func (c *Compiler) ParseHashed(text string, hash uint64) (*Query, error) {
 func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 	isExempt := isExemptFromBudget(text)
 	if !isExempt {
-		c.environment.Meter.NameStatement(text)
+		c.environment.Meter.NameStatement(text, 0)
 		if err := c.checkBudget(); err != nil {
 			return nil, err
 		}

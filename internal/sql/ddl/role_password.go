@@ -12,8 +12,8 @@ import (
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
-// stepsPerPassword is the metered work of PBKDF2.
-const stepsPerPassword = 50_000
+// stepsPerPassword is the metered work of PBKDF2, and stepsPerPasswordByte that of SASLprep.
+const stepsPerPassword, stepsPerPasswordByte = 50_000, 10
 
 // setPassword applies a PASSWORD clause, which may be nil.
 func (e *executor) setPassword(role *catalog.Role, option *pg.DefElem) error {
@@ -21,11 +21,13 @@ func (e *executor) setPassword(role *catalog.Role, option *pg.DefElem) error {
 		return nil
 	} else if role.OID < catalog.FirstUserOID {
 		return sqlstate.Unsupportedf("changing the password of the database's owner in SQL").WithHint("The admin API changes it.")
-	} else if err := e.Meter.Step(stepsPerPassword); err != nil {
+	}
+	password := option.Arg.GetString_().GetSval()
+	if err := e.Meter.Step(stepsPerPassword + stepsPerPasswordByte*min(len(password), tenant.MaxRolePasswordLength)); err != nil {
 		return err
 	}
 	e.Meter.Pause()
-	verifier, err := tenant.MakeRoleVerifier(option.Arg.GetString_().GetSval())
+	verifier, err := tenant.MakeRoleVerifier(password)
 	e.Meter.Resume()
 	if err != nil {
 		return err

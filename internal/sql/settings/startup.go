@@ -28,6 +28,7 @@ func (v *Values) WithStartupParameters(parameters [][2]string) (*Values, error) 
 	if err != nil {
 		return nil, err
 	}
+	first := v
 	for _, assignment := range append(assignments, direct...) {
 		name, text := assignment[0], assignment[1]
 		if NormalizeName(name) == "application_name" {
@@ -37,7 +38,7 @@ func (v *Values) WithStartupParameters(parameters [][2]string) (*Values, error) 
 		if err := cmp.Or(types.CheckEncoding(name), types.CheckEncoding(text)); err != nil {
 			return nil, err
 		}
-		if v, err = v.With(name, text); err != nil {
+		if v, err = v.withNext(first, name, text); err != nil {
 			return nil, err
 		}
 	}

@@ -78,7 +78,11 @@ func (v *Values) Get(name string) (string, bool) {
 }
 
 // With returns a copy of v in which the named parameter has the value text. A name with a dot creates a parameter.
-func (v *Values) With(name, text string) (*Values, error) {
+func (v *Values) With(name, text string) (*Values, error) { return v.withNext(v, name, text) }
+
+// withNext is With for one of a series of assignments that began at first, which alone may be shared. The series copies the
+// map only once, so that its time is linear.
+func (v *Values) withNext(first *Values, name, text string) (*Values, error) {
 	updated, key := *v, NormalizeName(name)
 	switch parameter := definitionsByName[key]; {
 	case parameter == nil && !strings.Contains(strings.Trim(name, "."), "."):
@@ -104,8 +108,10 @@ func (v *Values) With(name, text string) (*Values, error) {
 		return nil, sqlstate.Errorf(sqlstate.ProgramLimitExceeded,
 			`parameter "%s" exceeds the limit of %d bytes for a session's parameters`, name, maxTotalSize).MarkRestriction()
 	}
-	updated.assigned = make(map[string]string, len(v.assigned)+1)
-	maps.Copy(updated.assigned, v.assigned)
+	if v == first {
+		updated.assigned = make(map[string]string, len(v.assigned)+1)
+		maps.Copy(updated.assigned, v.assigned)
+	}
 	updated.assigned[strings.Clone(key)] = strings.Clone(text)
 	return &updated, nil
 }
@@ -169,17 +175,20 @@ func (v *Values) GetMemorySize() int {
 
 // WithAssignments is With for each name=value of a list.
 func (v *Values) WithAssignments(assignments []string) (_ *Values, err error) {
+	first := v
 	for i := 0; i < len(assignments) && err == nil; i++ {
 		name, text, _ := strings.Cut(assignments[i], "=")
-		v, err = v.With(name, text)
+		v, err = v.withNext(first, name, text)
 	}
 	return v, err
 }
 
 // WithValidAssignments is WithAssignments that skips the invalid ones, which an earlier version may have stored.
 func (v *Values) WithValidAssignments(assignments []string) *Values {
-	for i := range assignments {
-		if updated, err := v.WithAssignments(assignments[i : i+1]); err == nil {
+	first := v
+	for _, assignment := range assignments {
+		name, text, _ := strings.Cut(assignment, "=")
+		if updated, err := v.withNext(first, name, text); err == nil {
 			v = updated
 		}
 	}
@@ -240,7 +249,7 @@ func (v *Values) Encode() string {
 func Decode(encoded string) (values *Values, err error) {
 	values = Defaults
 	for parts := strings.Split(encoded, "\x00"); len(parts) > 1 && err == nil; parts = parts[2:] {
-		values, err = values.With(parts[0], parts[1])
+		values, err = values.withNext(Defaults, parts[0], parts[1])
 	}
 	return values, err
 }

@@ -3,6 +3,7 @@ package settings
 import (
 	"fmt"
 	"maps"
+	"runtime"
 	"strings"
 	"testing"
 
@@ -44,4 +45,20 @@ func TestTotalSizeIsBounded(t *testing.T) {
 		values, err = values.With(fmt.Sprintf("app.key%d", index), strings.Repeat("x", 1000))
 	}
 	require.True(t, sqlstate.HasCode(err, sqlstate.ProgramLimitExceeded))
+}
+
+func TestSeriesOfAssignmentsCopiesTheValuesOnce(t *testing.T) {
+	var assignments []string
+	for index := range 2000 {
+		assignments = append(assignments, fmt.Sprintf("flag.feature_%d=on", index))
+	}
+	first, err := Defaults.With("flag.feature_7", "off")
+	require.NoError(t, err)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	last := first.WithValidAssignments(append(assignments, "unknown=1", "statement_timeout=1s"))
+	runtime.ReadMemStats(&after)
+	require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(len(assignments)*16<<10))
+	require.Equal(t, "flag.feature_7\x00off\x00", first.Encode())
+	require.Len(t, last.assigned, len(assignments)+1)
 }

@@ -251,6 +251,13 @@ func (r *Runner) IsNewWork() bool {
 	return !r.transaction.hasQueried && !r.retryScope.isRestarted && r.execution == executingForClient
 }
 
+// IsLongTransaction reports whether the client's running statement follows more statements than an app's usual transaction has.
+// Those of a short one do not queue on a saturated node, so that it releases its locks soon.
+func (r *Runner) IsLongTransaction() bool {
+	const maxShortStatementCount = 16
+	return r.transaction.statementCount > maxShortStatementCount && r.execution == executingForClient
+}
+
 // IsFirstStatement reports whether no statement of the transaction precedes the running one.
 func (r *Runner) IsFirstStatement() bool { return r.transaction.statementCount <= 1 }
 

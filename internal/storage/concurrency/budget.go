@@ -36,7 +36,8 @@ func (a *attempt) applyBudgetLocked() error {
 			verdict = a.tenant.bucket.Admit(a.tenant.bucketBudget, request.Stage, request.StatementCost, a.now)
 		}
 		// A statement that is refused at its start adds no debt, or a client that keeps retrying would never be served.
-		if !verdict.IsRefused || request.Cost > admission.MaxRefusalCost {
+		// The cost that arrives with an expensive one is not that of a start.
+		if !verdict.IsRefused || request.StatementCost >= admission.MinExpensiveCost || request.Cost > admission.MaxRefusalCost {
 			a.view.chargeLocked(request.Cost, a.now)
 		}
 		a.tenant.unstoredUsage.ThrottledRequestCount += request.RefusedCount

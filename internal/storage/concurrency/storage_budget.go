@@ -13,11 +13,14 @@ import (
 // storageGraceSize is how far a commit that drops spans may exceed the storage budget, for its catalog entries.
 const storageGraceSize = 64 << 10
 
+// unreservedAllowance is the part of the ceiling that small blocks leave to those that have not reserved their growth, on 16 query nodes.
+const unreservedAllowance = 8 << 20
+
 const measurementPollInterval = 10 * time.Millisecond
 
 var errDatabaseFull = errors.New("write exceeds the storage budget")
 
-// checkGrowth answers a statement whose transaction is large, or close to a limit on storage. The commit of a block is
+// checkGrowth answers a statement whose transaction is large, one of many, or close to a limit on storage. The commit of a block is
 // not checked again, so its growth stays reserved for as long as it holds locks.
 func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 	if err := a.checkStorageBudget(&check.Decision, check.SizeDelta); err != nil {
@@ -27,8 +30,10 @@ func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 	return a.withLock(func() error {
 		t, totalSize := a.tenant, a.view.usage.StorageBytes+growth
 		maps.DeleteFunc(t.reservedSizes, func(txnID uint64, _ int64) bool { return txnID == a.request.TxnID || t.locks.Find(txnID) == nil })
-		if growth <= storageGraceSize {
+		if growth <= 0 {
 			return nil
+		} else if growth <= storageGraceSize {
+			totalSize += unreservedAllowance
 		}
 		for _, size := range t.reservedSizes {
 			totalSize += size

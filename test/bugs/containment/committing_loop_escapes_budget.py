@@ -1,15 +1,7 @@
-"""On the default budget, an endless procedure that commits in its loop is never throttled and never ends.
+"""On the default budget, an endless procedure that commits in its loop stays within the base rate and the burst.
 
-A backfill procedure has a bug: its loop never finds its exit condition, and each iteration scans 1,000 rows and commits. Two
-connections call it. The database uses about 70,000 RU/s, seventy times its rate, without a delay or a 53400, and each CALL passes many
-times the burst of 100,000 RU. Only autoscale_ru_per_day ends it, after which the app's cheap statements no longer autoscale.
-max_ru_per_second does not bound it either: with MAX_RATE=3000 the rate is the same. The control leaves out the COMMIT, and gets 53400.
-
-Promise: docs/budgets.md: a running statement "is refused once it has cost more than a burst"; "Expensive statements
-together stay within ru_per_second and burst_ru".
-Cause: each transaction of the routine has a new costAccount (internal/kvclient/cost_account.go), whose attachProgress reports only the
-cost since that transaction began. That stays below MinExpensiveCost, so Limiter.Admit (internal/admission/limiter.go) never consults
-the expensive bucket, while Meter.ClassifyRunningCost counts the whole CALL as expensive, so MarkExpensive empties the ceiling's bucket.
+Two connections call a backfill whose loop never finds its exit condition. Each iteration scans 1,000 rows and commits.
+MAX_RATE sets max_ru_per_second. The control leaves out the COMMIT.
 """
 import os
 import threading

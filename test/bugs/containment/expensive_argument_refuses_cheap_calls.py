@@ -1,7 +1,5 @@
-"""Under the default budget, one customer with many rows makes an app's query fail for every other customer, although each of those calls costs a few RU.
+"""Under the default budget, the throttled query of one customer with many rows still works for other customers.
 
-Promise: docs/budgets.md: Autoscaling; the debt of expensive statements "refuses only other expensive statements".
-Cause: while the debt lasts, the query node refuses a statement by its text, whatever its arguments (internal/admission/classifier.go).
 With CONTROL=1, the expensive calls have another text.
 """
 import collections

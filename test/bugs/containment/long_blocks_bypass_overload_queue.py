@@ -1,15 +1,7 @@
-"""One autoscaled app whose statements run in long blocks delays a neighbor's reads a hundredfold.
+"""An autoscaled app whose statements run in long blocks leaves a neighbor its latency.
 
-The app has the default budget and an N+1 bug: each of its 900 connections runs 2,000 small queries in one READ ONLY block. They are
-cheap, so they autoscale and saturate a query node with one processor. A neighbor within its base rate then waits behind all of them:
-its p50 goes from 0.7 to 60 ms, its p99 from 2 to 170 ms, and its login and first query take 300 ms. The control sends the same queries from the
-same connections without BEGIN, and the neighbor's p50 is 4 ms and its p99 20 ms. It needs pgbench, and a free processor for the query node.
-
-Promise: docs/budgets.md "Autoscaling": on a saturated node, a database above its base rate gets 1/16 of the share of one
-within it; docs/architecture.md "Admission": the database that has used the least CPU time goes first.
-Cause: Session.checkBudget (internal/sql/budget.go) calls Meter.WaitForTurn only for a transaction's first statement, and a statement below
-200 us takes no slot. The later statements of the blocks fill Go's run queue, which the neighbor passes through several times for each statement.
-Autoscaling lets them take five processors.
+Each of 900 connections runs 2,000 small queries in one READ ONLY block, which saturates a query node with one processor.
+The control sends the same queries without BEGIN. It needs pgbench, and a free processor for the query node.
 """
 import os
 import subprocess

@@ -1,13 +1,6 @@
-"""On the default budget, one runaway ORM query makes the same model's reads by primary key fail with 53400.
+"""On the default budget, a runaway ORM query does not refuse the same model's reads by primary key.
 
-The table has 32 columns, so the select list that Django or Prisma generates for it is longer than 1,024 bytes. One connection
-repeats an unindexed search. Once its debt refuses expensive statements, the read by key, which costs about 2 RU and has never been
-expensive, is refused too, for as long as the debt lasts. The control names only 8 columns in both texts.
-
-Promise: docs/budgets.md "Autoscaling": the debt of expensive statements "refuses only other expensive statements. So a
-backfill or a runaway query does not stop the app's reads by key".
-Cause: hashShape (internal/admission/classifier.go) hashes only the first maxShapeLength = 1,024 bytes, so texts that differ in
-their WHERE clause are one shape. A refused read never runs, so it cannot reset that shape's count.
+Both texts start with one select list of more than 1,024 bytes. The control names only 8 columns.
 """
 import collections
 import threading

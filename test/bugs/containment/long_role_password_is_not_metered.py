@@ -1,13 +1,7 @@
-"""CREATE ROLE with a long PASSWORD runs outside the budget, the scheduler, statement_timeout and the memory accounts.
+"""CREATE ROLE with a long PASSWORD obeys the budget, statement_timeout and the node's memory.
 
-Three databases with the default budget each have a sign-up function that creates a role with its user's password. One connection
-of each passes a password of 9 MB (U+FDFA, which SASLprep expands 11 times). Each call takes about 4 s of CPU time and hundreds of MiB.
-The calls outlast a statement_timeout of 1 s by seconds, the databases are charged a small part of the CPU time, and a 512 MiB query
-node passes its --memory. An ASCII password of 8 MB takes 1.4 s. The control sends the same text, and uses its MD5 hash as the password.
-
-Promise: docs/architecture.md "Admission": all work and memory are charged, and any statement ends on a timeout.
-Cause: executor.setPassword (internal/sql/ddl/role_password.go) charges a constant, and pauses the meter around
-tenant.MakeRoleVerifier, which normalizes a password of any length. The watchdog does not inspect a paused meter.
+Three databases each pass a password of 9 MB (U+FDFA, which SASLprep expands 11 times) to a sign-up function.
+The control sends the same text, and uses its MD5 hash as the password.
 """
 import collections
 import threading

@@ -1,15 +1,7 @@
-"""A runaway query that is fetched through a portal is never throttled, and exceeds even max_ru_per_second.
+"""A runaway query that is fetched through a portal stays within its budget.
 
-The budget is 1,000 RU/s with a burst of 10,000 RU, and cheap statements autoscale to 3,000 RU/s. Two connections each run one
-accidental cross join, and fetch it in batches with Execute messages, as JDBC's setFetchSize, asyncpg's cursor and node's pg-cursor
-do. If a batch costs between 50 and 200 RU, the database uses tens of thousands of RU/s without a delay or a 53400, until
-autoscale_ru_per_day is spent. The control fetches the same batches with FETCH, and is held to its rate.
-
-Promise: docs/budgets.md: "Expensive statements together stay within ru_per_second and burst_ru"; cheap ones continue
-"at up to max_ru_per_second"; a running statement is refused once it has cost more than a burst.
-Cause: Meter.SwitchStatement (internal/admission/classifier.go) classifies each such batch as expensive, so Limiter.MarkExpensive
-takes its cost out of the ceiling's bucket. Executor.ResumePortal (internal/sql/command/executor.go) names no text, and the batch stays
-below MinExpensiveCost, so Limiter.Admit never consults the expensive bucket. No bucket applies.
+Two connections each fetch a cross join with Execute messages, as JDBC's setFetchSize does, in batches of 50 to 200 RU.
+The control fetches the same batches with FETCH.
 """
 import asyncio
 import collections

@@ -1,13 +1,6 @@
-"""While a database's expensive statements are refused, its cheap statements on the same connections are not charged.
+"""While a database's expensive statements are refused, its cheap statements on the same connections are charged.
 
-The budget is 1,000 RU/s, and cheap statements autoscale to 3,000 RU/s. Each connection alternates between a cheap statement, which reads a
-row and then computes for about 40 RU, and a runaway that gets 53400. The cheap statements succeed at many times max_ru_per_second, and the usage counter, which is
-billed and which the daily limit follows, shows a small part of their price. The control sends the runaway on another connection.
-
-Promise: docs/architecture.md "Admission": all work is charged; docs/budgets.md: cheap statements continue "at up to
-max_ru_per_second".
-Cause: Session.admitWork (internal/sql/budget.go) makes a refusal free by discarding all of the meter's unreported cost, which
-includes up to 200 RU of earlier, successful statements.
+Each connection alternates between a statement of about 40 RU and a runaway that gets 53400. The control sends the runaway on another connection.
 """
 import collections
 import threading

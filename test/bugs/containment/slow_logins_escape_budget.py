@@ -1,14 +1,6 @@
-"""The logins of a throttled database take all of a query node's processors, and delay a neighbor's statements.
+"""The logins of a throttled database with 2,100 default settings take little CPU time, and leave a neighbor its latency.
 
-A role has 2,100 defaults from ALTER DATABASE and ALTER ROLE, within the limit of 256 KiB. Each login then takes about 100 ms of CPU time. The app connects
-for each request, from 16 threads. Its hard ceiling is 1,000 RU/s, which is 2.5% of a processor, and its statements get 53400, but its logins
-continue at about 20 per second. They use two processors without a slot, and a neighbor's p99 goes from 2 ms to hundreds.
-The control stores the same 2,100 names in one setting.
-
-Promise: docs/guarantees.md section 4; docs/sql.md "Limits": logins count against the budget.
-Cause: settings.Values.With (internal/sql/settings/values.go) copies the whole map for each assignment, so Session.makeLoginSettings
-(internal/sql/login_role.go) is quadratic. It takes no step or slot, and runs before delayThrottledLogin, which allows 20 logins per
-second of any cost.
+The app connects for each request, from 16 threads. The control stores the same 2,100 names in one setting.
 """
 import collections
 import threading

@@ -1,11 +1,6 @@
-"""A database with storage_bytes of 1 MiB, whose ceiling is 20 MiB, commits over 30 MiB.
+"""Many small concurrent blocks together stay within the storage ceiling.
 
-600 blocks on two query nodes each insert 60 kB, and then all commit. No fault is involved.
-
-Promise: docs/budgets.md: Storage.
-Cause: a block that adds at most 64 KiB reserves nothing (storageGraceSize in internal/storage/concurrency/storage_budget.go), the limit on
-uncommitted writes is per query node, and COMMIT checks no budget
-(journal/bugs/limits-at-commit.md). With CONTROL=1, each block inserts 70 kB, and so reserves its growth.
+600 blocks on two query nodes each insert 60 kB, and then all commit. With CONTROL=1, each inserts 70 kB, and so is a large block.
 """
 import os
 import time

@@ -1,14 +1,7 @@
-"""On the default budget, one export that streams its rows through a portal makes all of the database's statements fail with 53400.
+"""On the default budget, a throttled export through a portal does not refuse the database's reads by primary key.
 
-One connection repeats one query, and fetches its rows in batches with Execute messages, as JDBC's setFetchSize, asyncpg's cursor and
-node's pg-cursor do. After the burst is spent, each batch counts as another expensive text. After 32 batches the query node refuses
-every statement, including reads by primary key. The control fetches the same batches with FETCH.
-With TRIGGER=commit, the expensive work is the COMMIT of one repeated block with a deferred trigger, and the result is the same.
-
-Promise: docs/budgets.md "Autoscaling": "a backfill or a runaway query does not stop the app's reads by key"; all statements
-are refused only "after 32 different expensive texts". The app has one expensive text.
-Cause: Executor.ResumePortal (internal/sql/command/executor.go) and COMMIT do not name their statement, and
-Classifier.recordExecution (internal/admission/classifier.go) gives each unnamed execution a new shape.
+One connection repeats one query, and fetches its rows in batches with Execute messages. The control uses FETCH.
+With TRIGGER=commit, the expensive work is the COMMIT of one repeated block with a deferred trigger.
 """
 import asyncio
 import collections

@@ -1,0 +1,86 @@
+package sql_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/pgwire"
+	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
+	"github.com/baltra/baltradb/internal/tenant"
+)
+
+// createElasticDatabase returns the URL of a database whose maximum rate never refuses work.
+func createElasticDatabase(t *testing.T, ruPerSecond int64) (url string) {
+	cluster := storagetest.NewCluster(t)
+	url = sqltest.StartNodeWithOptions(t, cluster, sql.Options{Cluster: cluster}, pgwire.Options{}).CreateDatabase("app")
+	_, err := cluster.UpdateDatabase(t.Context(), "app", kv.DatabaseUpdate{
+		RUPerSecond: &ruPerSecond, BurstRU: new(max(2000, ruPerSecond)), MaxRUPerSecond: new(int64(1e9)), AutoscaleRUPerDay: new(int64(1e12)),
+	})
+	require.NoError(t, err)
+	return url
+}
+
+const committingLoop = `DO $$ BEGIN FOR i IN 1..%d LOOP PERFORM count(*) FROM generate_series(1, 20000); COMMIT; END LOOP; END $$`
+
+func TestCommittingLoopIsHeldToTheBaseRate(t *testing.T) {
+	connection := sqltest.Connect(t, createElasticDatabase(t, 1))
+	connection.Run("SET statement_timeout = '5s'")
+	// The loop costs many times the burst, and takes less than the timeout unless it is delayed.
+	require.Contains(t, []string{"53400", "57014"}, connection.TryRun(fmt.Sprintf(committingLoop, 1000)))
+	connection.Run("SELECT 1")
+}
+
+func TestCommittingLoopAboveTheBurstFinishes(t *testing.T) {
+	sqltest.Connect(t, createElasticDatabase(t, 20_000)).Run(fmt.Sprintf(committingLoop, 2500))
+}
+
+func TestPortalBatchesAreHeldToTheBaseRateAndSpareOtherStatements(t *testing.T) {
+	url := createElasticDatabase(t, 1)
+	exporter, reader := sqltest.Connect(t, url), sqltest.Connect(t, url)
+	exporter.Run("BEGIN")
+	frontend := exporter.Frontend()
+	frontend.Send(&pgproto3.Parse{Query: "SELECT (SELECT count(*) FROM generate_series(n, n + 60000)) FROM generate_series(1, 1000) n"})
+	frontend.Send(&pgproto3.Bind{DestinationPortal: "export"})
+	errorCode := ""
+	for batchCount := 0; errorCode == ""; batchCount++ {
+		require.Less(t, batchCount, 200)
+		frontend.Send(&pgproto3.Execute{Portal: "export", MaxRows: 1})
+		frontend.Send(&pgproto3.Sync{})
+		require.NoError(t, frontend.Flush())
+		for isReady := false; !isReady; {
+			received, err := exporter.ReceiveMessage(t.Context())
+			require.NoError(t, err)
+			if failure, isError := received.(*pgproto3.ErrorResponse); isError {
+				errorCode = failure.Code
+			}
+			_, isReady = received.(*pgproto3.ReadyForQuery)
+		}
+	}
+	require.Equal(t, "53400", errorCode)
+	reader.Run("SELECT 1")
+}
+
+func TestExpensiveArgumentSparesOtherArguments(t *testing.T) {
+	connection := sqltest.Connect(t, createElasticDatabase(t, 1))
+	countSeries := func(length string) error {
+		return connection.ExecParams(t.Context(), "SELECT count(*) FROM generate_series(1, $1::bigint)", [][]byte{[]byte(length)}, nil, nil, nil).Read().Err
+	}
+	for range 50 {
+		require.ErrorContains(t, countSeries("10000000000"), "53400")
+	}
+	require.NoError(t, countSeries("1"))
+}
+
+func TestLongRolePasswordIsRefused(t *testing.T) {
+	connection := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
+	password := strings.Repeat("x", tenant.MaxRolePasswordLength)
+	connection.Run("CREATE ROLE member LOGIN PASSWORD '" + password + "'")
+	require.Equal(t, "54000", connection.TryRun("ALTER ROLE member PASSWORD 'x"+password+"'"))
+}
