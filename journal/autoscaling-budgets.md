@@ -13,7 +13,7 @@ The cost of expensive statements also goes to a third at the base rate. A hard c
 Only the query node sees a statement's whole cost, so it classifies. Work is charged as before, and a later request says how much of it was expensive. Batches of hot rows and cached reads therefore need no code for this.
 
 A cost is known only afterwards. While the third bucket is empty, each new statement could run for 200 RU before its first report, so four looping connections would take tens of thousands of RU per second.
-The query node therefore learns the texts that were expensive twice in a row, and forgets them when the debt is repaid.
+The query node therefore learns the [statements](bugs/cheap-statement-shares-expensive-shape.md) that were expensive twice in a row, and forgets them when the debt is repaid.
 
 | Option | Why not |
 | --- | --- |
