@@ -108,8 +108,27 @@ func (a *MemoryAccount) Release(size int64) {
 	}
 }
 
-// ReserveAllocated takes size bytes that are already in use, even beyond the limit, at which later reservations fail.
-func (a *MemoryAccount) ReserveAllocated(size int64) { a.Release(-size) }
+// ReserveAllocated takes size bytes that are already in use, even beyond the limit, at which later reservations fail. It starts
+// the reclaimer if a tenant above SmallTenantSize overdraws the node's account.
+func (a *MemoryAccount) ReserveAllocated(size int64) {
+	a.Release(-size)
+	if a.isSession {
+		a = a.parent
+	}
+	if node := a.parent; size > 0 && node != nil && node.reclaim != nil && node.GetExcessSize() > 0 && a.GetUsed() > SmallTenantSize {
+		node.reclaim()
+	}
+}
+
+// TryReserveSpare takes size bytes for an optional buffer, if that leaves half of each limit free.
+func (a *MemoryAccount) TryReserveSpare(size int64) bool {
+	for account := a; account != nil; account = account.parent {
+		if account.GetUsed()+size > account.limit/2 {
+			return false
+		}
+	}
+	return a.Reserve(size) == nil
+}
 
 // GetUsed returns the reserved bytes.
 func (a *MemoryAccount) GetUsed() int64 { return a.used.Load() }

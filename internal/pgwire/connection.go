@@ -6,7 +6,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -15,6 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/ingress"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -61,7 +61,8 @@ type connection struct {
 	// isIdle is set while the connection waits for a message outside a transaction.
 	isIdle atomic.Bool
 
-	hasReadDeadline, hasWriteDeadline bool
+	sender          output.Sender
+	hasReadDeadline bool
 	// hasFailedSend is set once the client may have been sent a part of a message, which nothing can follow.
 	hasFailedSend bool
 	// isHandedOver is set once the socket belongs to the network of query nodes.
@@ -85,7 +86,9 @@ func (c *connection) closeWithCause(err error) {
 	if sqlError, ok := errors.AsType[*sqlstate.Error](err); ok && !c.hasFailedSend {
 		c.reportFatalError(output, sqlError)
 	}
-	if !c.isHandedOver {
+	if c.hasFailedSend {
+		_ = c.socket.Close() // TLS would send an alert after an incomplete record.
+	} else if !c.isHandedOver {
 		_ = c.transport.Close()
 	}
 }
@@ -135,6 +138,8 @@ func (c *connection) continueIdleRead(err error) (next message, _ error) {
 			c.tcp.SuspendReader(c.resumeSession)
 			return next, errStageQueued
 		}
+	} else if c.input.isEmpty() {
+		c.input.dropCharged()
 	}
 	if err == nil {
 		next, err = c.input.readMessage(c.transport)
@@ -195,7 +200,7 @@ func (c *connection) isClosedByPeer() bool {
 // abort ends a wait for the client.
 func (c *connection) abort() {
 	_ = c.socket.SetReadDeadline(time.Now())
-	_ = c.socket.SetWriteDeadline(time.Now().Add(lingerTimeout))
+	c.sender.Abort()
 }
 
 func makeDeadline(timeout time.Duration) time.Time {
@@ -205,24 +210,12 @@ func makeDeadline(timeout time.Duration) time.Time {
 	return time.Now().Add(timeout)
 }
 
-// maxWriteSize is the output that a client must read within each send timeout.
-const maxWriteSize = 256 << 10
-
 // Send implements sql.Client. A client that does not read cannot hold a transaction or a result past the send timeout.
 func (c *connection) Send(output []byte) error {
 	c.task.YieldToBatch()
-	for piece := range slices.Chunk(output, maxWriteSize) {
-		if timeout := c.session.GetSendTimeout(); timeout > 0 || c.hasWriteDeadline {
-			c.hasWriteDeadline = timeout > 0
-			_ = c.transport.SetWriteDeadline(makeDeadline(timeout))
-			if c.session.GetFatalCause() != nil {
-				c.abort() // Its deadline has just been replaced.
-			}
-		}
-		if _, err := c.transport.Write(piece); err != nil {
-			c.hasFailedSend = true
-			return err
-		}
+	if err := c.sender.Send(c.transport, output, c.session.GetSendTimeout()); err != nil {
+		c.hasFailedSend = true
+		return err
 	}
 	if c.isTunnel {
 		// The tunnel answers pings by itself, also after this deadline.

@@ -21,8 +21,10 @@ const (
 	lengthSize = 4
 
 	initialBufferSize = 2 << 10
-	// maxRetainedBufferSize is the largest buffer that is kept between messages, and not charged to the tenant.
+	// maxRetainedBufferSize is the largest buffer that is kept between messages, and that the tenant's account cannot refuse.
 	maxRetainedBufferSize = 64 << 10
+	// maxUnchargedSize is the input beyond which a buffer is charged, until its connection idles.
+	maxUnchargedSize = 16 << 10
 	// largeGrowthFactor applies beyond that. Doubling would leave as much garbage as the message is long.
 	largeGrowthFactor = 16
 )
@@ -121,6 +123,10 @@ func (b *inputBuffer) fill(source io.Reader, size int) error {
 		}
 		count, err := source.Read(b.data[b.end:])
 		b.end += count
+		if b.end > maxUnchargedSize && b.reservedSize == 0 && b.account != nil {
+			b.reservedSize = int64(len(b.data))
+			b.account.ReserveAllocated(b.reservedSize)
+		}
 		if count == 0 && err != nil {
 			return err
 		}
@@ -140,11 +146,20 @@ func (b *inputBuffer) fillPooled(source io.Reader) error {
 	}
 	err := b.fill(source, 1)
 	if err != nil {
+		b.release()
 		*b.holder = b.data
 		inputPool.Put(b.holder)
 		b.holder, b.data = nil, nil
 	}
 	return err
+}
+
+// dropCharged frees an empty buffer that is charged. It serves the transports that wait in a read, and so cannot use fillPooled.
+func (b *inputBuffer) dropCharged() {
+	if b.reservedSize > 0 {
+		b.release()
+		b.data, b.start, b.end = nil, 0, 0
+	}
 }
 
 // reserveSpace moves the unread bytes to the front of a buffer that has space after them. The buffer doubles if the last

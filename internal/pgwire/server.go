@@ -91,8 +91,8 @@ type Tunnel interface {
 	net.Conn
 	// IsClosedByPeer does not block, and is safe for concurrent use.
 	IsClosedByPeer() bool
-	// SetInputPacer makes Read pass the cost of the other protocol's framing to sql.Session.PaceInput.
-	SetInputPacer(paceInput func(size int))
+	// SetSession names the session that pays for the other protocol's framing and buffers.
+	SetSession(session *sql.Session)
 }
 
 // ServeTunnel takes over a connection whose transport the caller has secured, and may return before closing it. The client

@@ -41,7 +41,7 @@ type startupParameters struct {
 
 // startNegotiation is the first stage of a connection.
 func (c *connection) startNegotiation() error {
-	c.hasReadDeadline, c.hasWriteDeadline, c.startupDeadline = true, true, makeDeadline(startupTimeout)
+	c.hasReadDeadline, c.startupDeadline = true, makeDeadline(startupTimeout)
 	_ = c.socket.SetDeadline(c.startupDeadline)
 	c.isIdle.Store(true)
 	if err := c.readProxyHeader(); err != nil {
@@ -243,6 +243,7 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 		c.tcp.SetReader(c.task)
 		c.resumeSession = func(*eventloop.Task) { c.runStage(func() error { return c.serveMessages(c.continueIdleRead(nil)) }) }
 	}
+	c.sender.Transport = c.socket
 	session, err := login.OpenSession(sql.SessionOptions{
 		Client: c, ClientAddress: c.socket.RemoteAddr().String(), Parameters: settings, Abort: c.abort, Coroutine: c.task,
 		IsDisconnected: c.isClosedByPeer,
@@ -255,7 +256,7 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 	c.session, c.input.account = session, session.GetMemoryAccount()
 	c.input.paceInput = session.PaceInput
 	if tunnel, isTunnel := c.socket.(Tunnel); isTunnel {
-		tunnel.SetInputPacer(session.PaceInput)
+		tunnel.SetSession(session)
 	}
 	c.publishedSession.Store(session)
 	session.Resume()

@@ -6,6 +6,7 @@
 package rawio
 
 import (
+	"errors"
 	"io"
 	"net"
 	"os"
@@ -130,7 +131,7 @@ func (c *Conn) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// Write implements net.Conn.
+// Write implements net.Conn. An expired deadline fails it only if the peer has left no space for data.
 func (c *Conn) Write(data []byte) (writtenSize int, err error) {
 	for writtenSize < len(data) && err == nil {
 		var size int
@@ -155,5 +156,14 @@ func (c *Conn) writeOnce(data []byte, mayWait bool) (int, error) {
 	c.writeMutex.Lock()
 	defer c.writeMutex.Unlock()
 	c.write.prepare(data[:min(len(data), maxWriteSize)], mayWait)
-	return c.write.finish("write", c.raw.Write(c.write.run))
+	err := c.raw.Write(c.write.run)
+	if errors.Is(err, os.ErrDeadlineExceeded) && c.retryWrite() {
+		err = nil
+	}
+	return c.write.finish("write", err)
+}
+
+// retryWrite makes one attempt after the deadline, which may have passed while this process was not scheduled.
+func (c *Conn) retryWrite() (isDone bool) {
+	return c.raw.Control(func(descriptor uintptr) { isDone = c.write.run(descriptor) }) == nil && isDone
 }

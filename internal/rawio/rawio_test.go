@@ -46,6 +46,15 @@ func TestTryWriteStopsAtFullBuffer(t *testing.T) {
 	}
 }
 
+func TestExpiredDeadlineFailsOnlyAWriteThatWouldWait(t *testing.T) {
+	client, _ := connectPair(t)
+	require.NoError(t, client.SetWriteDeadline(time.Now().Add(-time.Second)))
+	_, err := client.Write([]byte("result"))
+	require.NoError(t, err)
+	_, err = client.Write(make([]byte, 64<<20))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
 func TestDeadlineAndCloseEndRead(t *testing.T) {
 	client, _ := connectPair(t)
 	require.NoError(t, client.SetReadDeadline(time.Now().Add(time.Millisecond)))

@@ -79,8 +79,8 @@ func (r *sessionRegistry) findLargestHolder() (largest []heldMemory) {
 	return largest
 }
 
-// interruptLargestHolder fails running statements and closes idle sessions, until their memory covers the node's excess. It
-// reports whether there was any.
+// interruptLargestHolder fails running statements and closes sessions that wait for their clients, until their memory covers the
+// node's excess. It reports whether there was any.
 func (r *memoryReclaimer) interruptLargestHolder(sparesCommits bool) (isInterrupted bool) {
 	excessSize := r.node.GetExcessSize()
 	if excessSize <= 0 {
@@ -94,7 +94,7 @@ func (r *memoryReclaimer) interruptLargestHolder(sparesCommits bool) (isInterrup
 		cause := admission.NewNodeMemoryError(r.engine.options.MemoryLimit).
 			WithDetail("This database holds the most: this session %d bytes, and its schema %d.", held.size, held.session.tenant.Schemas.GetChargedSize()).
 			WithHint("Close unused cursors and prepared statements, and drop unused temporary tables.")
-		if held.session.describe().State != activity.Active {
+		if held.session.describe().State != activity.Active || held.session.clientWait.GetDuration() >= reclaimInterval {
 			cause.Severity = SeverityFatal
 		}
 		r.engine.options.Logger.Warn("reclaiming query memory", "database", held.session.tenant.Name, "bytes", held.size)

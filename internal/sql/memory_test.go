@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -59,6 +60,39 @@ func TestWhatOneStatementRetainsIsCharged(t *testing.T) {
 		"SELECT nest(60)",
 	} {
 		require.Equal(t, "53200", connection.TryRun(text), text[:15])
+	}
+}
+
+func TestJSONBInputIsCharged(t *testing.T) {
+	connection := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: smallNodeLimit}).CreateDatabase("shop"))
+	const array, object = `('[' || repeat('1,', 900000) || '1]')`, `('{' || repeat('"":1,', 300000) || '"":1}')`
+	connection.Run("SELECT json_typeof(" + array + "::json)")
+	for _, value := range []string{array + "::jsonb", array + "::json::jsonb", "to_jsonb(" + array + "::json)", object + "::jsonb"} {
+		require.Equal(t, "53200", connection.TryRun("SELECT jsonb_typeof("+value+")"), value)
+	}
+	for _, count := range []int{255, 256, 257, 512, 10_000} {
+		require.Equal(t, "t", connection.Run(fmt.Sprintf(
+			"SELECT json_agg(ARRAY[n])::jsonb = jsonb_agg(ARRAY[n]) AND json_build_array(1, json_agg(n), 2)::jsonb = jsonb_build_array(1, jsonb_agg(n), 2) "+
+				"FROM generate_series(1, %d) n", count)))
+	}
+}
+
+func TestBuffersOfWaitingSessionsAreCharged(t *testing.T) {
+	longMessage, err := (&pgproto3.Query{String: strings.Repeat(" ", 60_000)}).Encode(nil)
+	require.NoError(t, err)
+	endlessQuery, err := (&pgproto3.Query{String: "SELECT generate_series(1, 1000000000)"}).Encode(nil)
+	require.NoError(t, err)
+	for name, input := range map[string][]byte{"incomplete message": longMessage[:50_000], "unread rows": endlessQuery} {
+		t.Run(name, func(t *testing.T) {
+			const connectionCount = 4
+			registry := prometheus.NewRegistry()
+			url := startNode(t, sql.Options{Registerer: registry}).CreateDatabase("shop")
+			for range connectionCount {
+				_, err := sqltest.Connect(t, url).Conn().Write(input)
+				require.NoError(t, err)
+			}
+			require.Eventually(t, func() bool { return getMetric(t, registry, "memory_bytes") >= connectionCount*50_000 }, time.Minute, time.Millisecond)
+		})
 	}
 }
 

@@ -34,6 +34,7 @@ type Session struct {
 	cancellation cancellation
 	activity     publishedActivity
 	buffer       output.Buffer
+	clientWait   output.ClientWait
 	executor     *command.Executor
 	runner       *transaction.Runner
 	// repeatedCost is the part of the meter's total that RecordRepetition has attributed.
@@ -76,7 +77,7 @@ func newSession(engine *Engine, state *tenantState, options SessionOptions) *Ses
 	s.meter.SetWatchdog(engine.watchdog, (*meterOwner)(s))
 	s.meter.SetClassifier(state.Storage.GetClassifier())
 	s.meter.SetCoroutine(options.Coroutine)
-	s.environment.Meter, s.buffer = s.meter, output.MakeBuffer(options.Client, &s.Output, memory, s.meter)
+	s.environment.Meter, s.buffer = s.meter, output.MakeBuffer(options.Client, &s.Output, memory, s.meter, &s.clientWait)
 	return s
 }
 
@@ -154,6 +155,8 @@ func (s *Session) Suspend() {
 
 // Wait runs wait, which blocks on the client in the middle of a statement, without metering it.
 func (s *Session) Wait(wait func(ctx context.Context) error) error {
+	s.clientWait.Start()
+	defer s.clientWait.End()
 	return s.runner.Client.WaitForClient(func() error { return s.runner.Wait(wait) })
 }
 

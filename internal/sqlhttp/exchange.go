@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql"
@@ -23,6 +22,7 @@ type exchange struct {
 	clientAddress string
 	header        requestHeader
 	responder     responder
+	transfer      *transfer
 	// connection is nil under net/http. Otherwise text is the whole body from the start, and body is nil.
 	connection *connection
 	body       *streamedBody
@@ -84,6 +84,7 @@ func (x *exchange) readText(session *sql.Session) ([]byte, error) {
 type streamedBody struct {
 	writer       http.ResponseWriter
 	source       io.Reader
+	transfer     *transfer
 	account      *admission.MemoryAccount
 	reservedSize int64
 	err          error
@@ -91,14 +92,12 @@ type streamedBody struct {
 
 func (b *streamedBody) readAll(session *sql.Session) ([]byte, error) {
 	b.account, b.source = session.GetMemoryAccount(), admission.NewPacedReader(b.source, session.PaceInput)
-	_ = http.NewResponseController(b.writer).SetReadDeadline(time.Now().Add(transferTimeout))
-	text, err := io.ReadAll(b)
+	text, err := b.transfer.readBody(b)
 	if _, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
 		return nil, sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "request body exceeds the limit of %d bytes", maxRequestSize)
 	} else if err != nil {
-		return nil, err
+		return nil, cmp.Or(session.GetFatalCause(), err)
 	}
-	_ = http.NewResponseController(b.writer).SetReadDeadline(time.Time{})
 	return text, nil
 }
 
@@ -118,11 +117,9 @@ func (b *streamedBody) release() {
 }
 
 func (b *streamedBody) sendResponse(status int, body []byte) error {
-	_ = http.NewResponseController(b.writer).SetWriteDeadline(time.Now().Add(transferTimeout))
 	b.writer.Header().Set("Content-Type", contentType)
 	b.writer.Header().Set(allowOriginHeader, "*")
 	b.writer.Header().Set("Content-Length", strconv.Itoa(len(body)))
 	b.writer.WriteHeader(status)
-	_, err := b.writer.Write(body)
-	return err
+	return b.transfer.send(b.writer, body)
 }

@@ -25,8 +25,10 @@ const (
 	maxRequestSize = 16 << 20
 	// decodedSizeFactor bounds the memory of a decoded request, relative to its JSON.
 	decodedSizeFactor = 8
-	// transferTimeout bounds reading a request, and writing a response.
+	// transferTimeout bounds reading a request, and is the least send timeout.
 	transferTimeout = time.Minute
+	// maxSendTimeout applies to a session without a send timeout.
+	maxSendTimeout = 24 * time.Hour
 	// refusalRatePerSecond is the rate of one database's requests over a limit above which their errors are delayed.
 	refusalRatePerSecond = 200
 )
@@ -80,9 +82,10 @@ func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 }
 
 func (h *Handler) serveQuery(writer http.ResponseWriter, request *http.Request) {
-	body := &streamedBody{writer: writer, source: http.MaxBytesReader(writer, request.Body, maxRequestSize)}
+	transfer := newTransfer(http.NewResponseController(writer))
+	body := &streamedBody{writer: writer, transfer: transfer, source: http.MaxBytesReader(writer, request.Body, maxRequestSize)}
 	defer body.release()
-	x := &exchange{ctx: request.Context(), clientAddress: request.RemoteAddr, responder: body, body: body}
+	x := &exchange{ctx: request.Context(), clientAddress: request.RemoteAddr, responder: body, transfer: transfer, body: body}
 	for name, values := range request.Header {
 		x.header.addField(name, values[0])
 	}
@@ -120,7 +123,7 @@ func (h *Handler) answerQuery(x *exchange) (hasSucceeded bool) {
 // runSession sends nothing if it fails.
 func (x *exchange) runSession(login *sql.Login, parameters [][2]string) error {
 	options := sql.SessionOptions{
-		Parameters: parameters, IsSingleRequest: true, ClientAddress: x.clientAddress,
+		Parameters: parameters, IsSingleRequest: true, ClientAddress: x.clientAddress, Abort: x.transfer.abort,
 		Client: &encoder{responder: x.responder, isRawText: x.header.rawTextOutput == "true", isArrayMode: x.header.arrayMode == "true"},
 	}
 	if c := x.connection; c != nil {
@@ -131,6 +134,7 @@ func (x *exchange) runSession(login *sql.Login, parameters [][2]string) error {
 		return err
 	}
 	defer session.Close()
+	defer x.transfer.finish()
 	ticket := ingress.GetTicket(x.ctx)
 	ticket.Release()
 	if x.connection == nil {
@@ -146,6 +150,7 @@ func (x *exchange) runSession(login *sql.Login, parameters [][2]string) error {
 	if err := executeRequest(session, text, x.header.batchReadOnly == "true"); err != nil {
 		return err
 	}
+	x.transfer.sendTimeout = max(transferTimeout, cmp.Or(session.GetSendTimeout(), maxSendTimeout))
 	// The status has been sent, so a failure cannot be reported.
 	_ = session.FlushLast()
 	return nil

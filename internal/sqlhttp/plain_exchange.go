@@ -65,6 +65,7 @@ func (x *plainExchange) parseRequest(input []byte) (requestSize int, isPlain boo
 // serveRequest answers the parsed request. It fails if the connection must close.
 func (x *plainExchange) serveRequest(c *connection) error {
 	x.ctx, x.clientAddress, x.connection, x.responder, x.sendError = c.ctx, c.address, c, x, nil
+	x.transfer = newTransfer(c.socket)
 	c.handler.answerQuery(&x.exchange)
 	x.exchange = exchange{}
 	return x.sendError
@@ -83,9 +84,8 @@ func (x *plainExchange) sendResponse(status int, body []byte) error {
 	copiedSize := min(len(body), maxPlainRequestSize)
 	x.output = append(output, body[:copiedSize]...)
 	c.task.YieldToBatch()
-	_ = c.socket.SetWriteDeadline(now.Add(transferTimeout))
-	if _, x.sendError = c.transport.Write(x.output); x.sendError == nil && copiedSize < len(body) {
-		_, x.sendError = c.transport.Write(body[copiedSize:])
+	if x.sendError = x.transfer.send(c.transport, x.output); x.sendError == nil {
+		x.sendError = x.transfer.send(c.transport, body[copiedSize:])
 	}
 	return x.sendError
 }

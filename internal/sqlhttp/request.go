@@ -3,6 +3,8 @@ package sqlhttp
 import (
 	"bytes"
 	"encoding/json"
+	"errors"
+	"math"
 	"unicode/utf8"
 
 	"github.com/baltra/baltradb/internal/sql"
@@ -12,13 +14,41 @@ import (
 // requestBody is one query, or a batch of them that runs as one transaction.
 type requestBody struct {
 	queryBody
-	Queries []queryBody `json:"queries"`
+	Queries []batchedQuery `json:"queries"`
 }
 
 type queryBody struct {
-	Query      *string           `json:"query"`
-	Parameters []json.RawMessage `json:"params"`
+	Query *string `json:"query"`
+	// Parameters stays encoded until its query runs, because a decoded parameter can have 50 times the size of its JSON.
+	Parameters json.RawMessage `json:"params"`
 }
+
+var errMissingQuery = errors.New(`an element of "queries" has no field "query"`)
+
+// batchedQuery ends the decoding at the first element without a query, which would exceed decodedSizeFactor.
+type batchedQuery queryBody
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (q *batchedQuery) UnmarshalJSON(text []byte) error {
+	err := json.Unmarshal(text, (*queryBody)(q))
+	if err == nil && q.Query == nil {
+		return errMissingQuery
+	}
+	return err
+}
+
+// skippedValue has no size, so a slice of it only counts the elements of an array.
+type skippedValue struct{}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (*skippedValue) UnmarshalJSON([]byte) error { return nil }
+
+const (
+	// maxParameterCount is that of the wire protocol.
+	maxParameterCount = math.MaxUint16
+	// decodedParameterSize is the memory of a parameter besides its text. A list of up to maxUnchargedListSize bytes of JSON is not charged.
+	decodedParameterSize, maxUnchargedListSize = 96, 512
+)
 
 // executeRequest leaves the response in the session's output.
 func executeRequest(session *sql.Session, text []byte, isReadOnly bool) error {
@@ -28,7 +58,7 @@ func executeRequest(session *sql.Session, text []byte, isReadOnly bool) error {
 	}
 	var body requestBody
 	if err := json.Unmarshal(text, &body); err != nil {
-		return sqlstate.Errorf(sqlstate.ProtocolViolation, "request body is not valid: %v", err)
+		return newBodyError(err)
 	}
 	if body.Queries == nil {
 		if err := executeQuery(session, body.queryBody, true); err != nil {
@@ -48,12 +78,16 @@ func executeRequest(session *sql.Session, text []byte, isReadOnly bool) error {
 		if index > 0 {
 			session.Output = append(session.Output, ',')
 		}
-		if err := executeQuery(session, query, index == len(body.Queries)-1); err != nil {
+		if err := executeQuery(session, queryBody(query), index == len(body.Queries)-1); err != nil {
 			return err
 		}
 	}
 	session.Output = append(session.Output, "]}"...)
 	return checkFinished(session)
+}
+
+func newBodyError(err error) error {
+	return sqlstate.Errorf(sqlstate.ProtocolViolation, "request body is not valid: %v", err)
 }
 
 // checkFinished keeps a request from reporting success for writes that the end of its session rolls back.
@@ -69,8 +103,24 @@ func executeQuery(session *sql.Session, query queryBody, isLast bool) error {
 	if query.Query == nil {
 		return sqlstate.Errorf(sqlstate.ProtocolViolation, `request body has no field "query"`)
 	}
-	arguments := make([]sql.Argument, len(query.Parameters))
-	for index, parameter := range query.Parameters {
+	var parameters []json.RawMessage
+	if len(query.Parameters) > maxUnchargedListSize {
+		count, err := countParameters(query.Parameters)
+		if err != nil {
+			return err
+		} else if err := session.GetMemoryAccount().Reserve(int64(count * decodedParameterSize)); err != nil {
+			return err
+		}
+		defer session.GetMemoryAccount().Release(int64(count * decodedParameterSize))
+		parameters = make([]json.RawMessage, 0, count)
+	}
+	if query.Parameters != nil {
+		if err := json.Unmarshal(query.Parameters, &parameters); err != nil {
+			return newBodyError(err)
+		}
+	}
+	arguments := make([]sql.Argument, len(parameters))
+	for index, parameter := range parameters {
 		arguments[index] = decodeArgument(parameter)
 	}
 	if err := session.Prepare("", *query.Query, nil); err != nil {
@@ -80,6 +130,16 @@ func executeQuery(session *sql.Session, query queryBody, isLast bool) error {
 		return err
 	}
 	return session.Execute("", sql.ExecuteOptions{Describe: true, IsLast: isLast})
+}
+
+func countParameters(list json.RawMessage) (int, error) {
+	var elements []skippedValue
+	if err := json.Unmarshal(list, &elements); err != nil {
+		return 0, newBodyError(err)
+	} else if len(elements) > maxParameterCount {
+		return 0, sqlstate.Errorf(sqlstate.ProtocolViolation, "query has %d parameters, which exceeds the limit of %d", len(elements), maxParameterCount)
+	}
+	return len(elements), nil
 }
 
 // decodeArgument takes a JSON string as PostgreSQL's text format, as the driver sends it, and any other value as its

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/coder/websocket"
 
 	"github.com/baltra/baltradb/internal/ingress"
+	"github.com/baltra/baltradb/internal/sql"
 )
 
 func (h *Handler) serveTunnel(writer http.ResponseWriter, request *http.Request) {
@@ -49,8 +51,9 @@ func (r *hijackRecorder) Hijack() (net.Conn, *bufio.ReadWriter, error) {
 	return r.transport, buffers, nil
 }
 
-// A tunnel reads at most maxQueuedSize bytes ahead of its session, in chunks of up to chunkSize bytes.
-const chunkSize, maxQueuedSize = 8 << 10, 64 << 10
+// A tunnel reads at most maxQueuedSize bytes ahead of its session, in chunks of up to chunkSize bytes. It queues more
+// than one chunk only while the session's database has spare memory.
+const chunkSize, maxQueuedSize = 8 << 10, 128 << 10
 
 // closeTimeout bounds the wait for a client's Close frame, which delays the stop of the node.
 const closeTimeout = 500 * time.Millisecond
@@ -65,8 +68,8 @@ type tunnel struct {
 	// pipe yields what has been read.
 	pipe     net.Conn
 	hasEnded atomic.Bool
-	// paceInput is nil before the login. unpacedFrameCount counts the frames with payload that it has not been told of.
-	paceInput         func(size int)
+	// session is nil before the login. unpacedFrameCount counts the frames with payload that it has not been charged for.
+	session           atomic.Pointer[sql.Session]
 	unpacedFrameCount atomic.Int64
 }
 
@@ -75,12 +78,12 @@ func startTunnel(socket *websocket.Conn, transport *frameLimiter) *tunnel {
 	t := &tunnel{Conn: websocket.NetConn(context.Background(), socket, websocket.MessageBinary), socket: socket, transport: transport, pipe: reader}
 	chunks := make(chan []byte)
 	go t.receiveChunks(chunks)
-	go forwardChunks(chunks, writer)
+	go t.forwardChunks(chunks, writer)
 	return t
 }
 
 // forwardChunks joins the chunks that arrive while a write blocks, so that small frames fill the queue no sooner than large ones.
-func forwardChunks(chunks <-chan []byte, writer net.Conn) {
+func (t *tunnel) forwardChunks(chunks <-chan []byte, writer net.Conn) {
 	joinedChunks := make(chan []byte)
 	defer close(joinedChunks)
 	go func() {
@@ -89,23 +92,44 @@ func forwardChunks(chunks <-chan []byte, writer net.Conn) {
 			_, _ = writer.Write(chunk) // It fails only after Close, which also ends receiveChunks.
 		}
 	}()
-	for queued := []byte(nil); chunks != nil || len(queued) > 0; {
-		input, output := chunks, joinedChunks
-		if len(queued) == 0 {
+	var queue [][]byte
+	for queuedSize, reservedSize := 0, 0; chunks != nil || len(queue) > 0; {
+		input, output, first := chunks, joinedChunks, []byte(nil)
+		if len(queue) == 0 {
 			output = nil
-		} else if len(queued) >= maxQueuedSize {
+		} else {
+			first = queue[0]
+		}
+		requiredSize := queuedSize / chunkSize * chunkSize
+		if reservedSize = t.resizeReservation(reservedSize, requiredSize); reservedSize < requiredSize || queuedSize >= maxQueuedSize {
 			input = nil
 		}
 		select {
 		case chunk, isOpen := <-input:
-			queued = append(queued, chunk...)
-			if !isOpen {
+			queuedSize += len(chunk)
+			if last := len(queue) - 1; !isOpen {
 				chunks = nil
+			} else if last >= 0 && len(queue[last])+len(chunk) <= chunkSize {
+				queue[last] = append(queue[last], chunk...)
+			} else {
+				queue = append(queue, chunk)
 			}
-		case output <- queued:
-			queued = nil
+		case output <- first:
+			queue, queuedSize = slices.Delete(queue, 0, 1), queuedSize-len(first)
 		}
 	}
+}
+
+// resizeReservation returns the bytes that the queue holds in the session's account, which the session's end releases.
+func (t *tunnel) resizeReservation(reservedSize, requiredSize int) int {
+	session := t.session.Load()
+	switch growth := int64(requiredSize - reservedSize); {
+	case growth < 0:
+		session.GetMemoryAccount().Release(-growth)
+	case growth > 0 && (session == nil || !session.GetMemoryAccount().TryReserveSpare(growth)):
+		return reservedSize
+	}
+	return requiredSize
 }
 
 func (t *tunnel) receiveChunks(chunks chan<- []byte) {
@@ -130,14 +154,14 @@ func (t *tunnel) IsClosedByPeer() bool { return t.hasEnded.Load() }
 // NetConn returns the transport, as that of tls.Conn does.
 func (t *tunnel) NetConn() net.Conn { return t.transport.Conn }
 
-// SetInputPacer implements pgwire.Tunnel.
-func (t *tunnel) SetInputPacer(paceInput func(size int)) { t.paceInput = paceInput }
+// SetSession implements pgwire.Tunnel.
+func (t *tunnel) SetSession(session *sql.Session) { t.session.Store(session) }
 
 func (t *tunnel) Read(destination []byte) (int, error) {
 	// A frame takes as long to receive as equivalentFrameSize bytes.
 	const minPacedFrameCount, equivalentFrameSize = 256, 1000
-	if t.paceInput != nil && t.unpacedFrameCount.Load() >= minPacedFrameCount {
-		t.paceInput(int(t.unpacedFrameCount.Swap(0)) * equivalentFrameSize)
+	if session := t.session.Load(); session != nil && t.unpacedFrameCount.Load() >= minPacedFrameCount {
+		session.PaceInput(int(t.unpacedFrameCount.Swap(0)) * equivalentFrameSize)
 	}
 	return t.pipe.Read(destination)
 }

@@ -1,13 +1,13 @@
-# HTTP parameters exceed the node's memory
+# HTTP parameters exceeded the node's memory
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Four HTTP requests within the body limit take a query node about 50% beyond `--memory`.
+**How it showed.** Four HTTP requests within the body limit took a query node about 50% beyond `--memory`.
 
-**Cause,** as read in the code. `streamedBody.Read` (`internal/sqlhttp/exchange.go`) charges `decodedSizeFactor` = 8 bytes per byte of the body. `executeRequest` and `executeQuery`
-(`internal/sqlhttp/request.go`) turn each 2 bytes "0," into a `json.RawMessage` and a `sql.Argument`, about 30 bytes per byte plus the garbage of the growing slice, before anything compares
-the count with the statement's parameters.
+**Cause.** A body is charged 8 times its size, but a short element of `params` or `queries` decoded to 30 times its size.
 
-**Open.** No fix has been tried.
+**Fix.** Parameters stay encoded until their query runs. A long list is first counted, limited to the protocol's 65,535, and charged. The decoding of a batch ends at an element without a query.
 
-**Test.** The expected failure test/bugs/clients/http_parameters_exceed_node_memory.
+**Cost.** The JSON of a batch and of parameters is scanned up to three more times.
+
+**Tests.** `TestShortElementsAreNotDecodedAtOnce`, `TestLongParameterListIsBound`, and clients/http_parameters_exceed_node_memory.

@@ -1,11 +1,13 @@
-# Large jsonb input exceeds the node's memory
+# Large jsonb input exceeded the node's memory
 
-**Found by** an independent tester (a model). 063643c6 has it too.
+**Found by** an independent tester (a model).
 
-**How it shows.** One database repeatedly casts an array of 6.6 MB to `jsonb` beside a busy neighbor. A query node with `--memory 256MiB` reaches 290 to 300 MiB.
+**How it showed.** One database repeatedly cast an array of 6.6 MB to `jsonb`. A query node with `--memory 256MiB` reached 300 MiB.
 
-**Cause,** not confirmed. The input function allocates outside the database's account, and the watchdog sees that only after a collection.
+**Cause.** The parser kept 32 bytes for each entry of an open container, outside the account.
 
-**Open.** No fix has been tried.
+**Fix.** It encodes each 256 elements of an open array at once, and reserves working memory as it advances.
 
-**Test.** The expected failure test/bugs/containment/jsonb_input_exceeds_node_memory.
+**Cost.** A document needs about twice its size in its database's account, and 64 bytes for each member of its largest object. The elements of a long array are copied once more.
+
+**Tests.** `TestJSONBInputIsCharged`, "concurrent jsonb input" in test/containment, and containment/jsonb_input_exceeds_node_memory.

@@ -1,13 +1,13 @@
-# The send timeout drops a committed result
+# The send timeout dropped a committed result
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A small `idle_in_transaction_session_timeout` closes autocommit connections of prompt readers, with "bad record mac" under TLS.
+**How it showed.** A small `idle_in_transaction_session_timeout` closed autocommit connections of prompt readers, with "bad record mac" under TLS.
 
-**Cause,** as read in the code. `connection.Send` (`internal/pgwire/connection.go`) sets an absolute write deadline before the write, so a scheduling delay of the query node counts as the
-client's, and the write fails without a system call although the socket buffer is empty. crypto/tls has consumed a sequence number for the unsent record, so the `close_notify` that
-`closeWithCause` sends next fails the client's MAC check. No bytes of two connections mix.
+**Cause.** A write's deadline could pass before the write began, so the node's scheduling delay counted as the client's. TLS then sent an alert after the unsent record.
 
-**Open.** No fix has been tried.
+**Fix.** `rawio.Conn` makes one attempt after an expired deadline, so a write fails only if the socket has no space. The send timeout is at least 1 s. After a failed write the socket closes without an alert.
 
-**Test.** The expected failure test/bugs/clients/send_timeout_drops_committed_result.
+**Cost.** A client that does not read keeps its session for 1 s under a shorter timeout.
+
+**Tests.** `TestExpiredDeadlineFailsOnlyAWriteThatWouldWait`, `TestSendTimeoutAppliesToEachPiece`, and clients/send_timeout_drops_committed_result.

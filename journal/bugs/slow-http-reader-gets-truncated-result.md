@@ -1,12 +1,13 @@
-# A slow HTTP reader gets a truncated result
+# A slow HTTP reader got a truncated result
 
 **Found by** an independent tester (a model).
 
-**How it shows.** An HTTP client that reads a large result at a steady rate gets a truncated body with status 200 after one minute.
+**How it showed.** A response that took over a minute to read ended early, with status 200.
 
-**Cause,** as read in the code. `streamedBody.sendResponse` (`internal/sqlhttp/exchange.go`) and `plainExchange.sendResponse` (`internal/sqlhttp/plain_exchange.go`) set one write deadline,
-`transferTimeout`, for the whole body. `connection.Send` (`internal/pgwire/connection.go`) renews its deadline for each 256 KiB.
+**Cause.** One write deadline covered the whole body.
 
-**Open.** No fix has been tried.
+**Fix.** All transports write through `output.Sender`, which renews the session's send timeout for each 256 KiB. For HTTP that is at least a minute.
 
-**Test.** The expected failure test/bugs/clients/slow_http_reader_gets_truncated_result.
+**Cost.** An unread response stays in its database's memory account for 5 minutes by default, unless the node reclaims it.
+
+**Tests.** `TestSlowReaderGetsWholeResponse`, and clients/slow_http_reader_gets_truncated_result.

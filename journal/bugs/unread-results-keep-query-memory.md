@@ -1,13 +1,13 @@
-# Unread results keep the query memory
+# Unread results kept the query memory
 
 **Found by** an independent tester (a model).
 
-**How it shows.** Databases whose clients read a large result slowly keep the node's query memory, so their neighbors' statements fail with `53000`.
+**How it showed.** Databases whose clients read a large result slowly kept the node's query memory, so their neighbors' statements failed with `53000`.
 
-**Cause,** as read in the code. `interruptLargestHolder` (`internal/sql/memory.go`) gives an active session an error that is not FATAL, so `Session.Interrupt` does not call Abort, and
-`connection.Send` (`internal/pgwire/connection.go`) stays in its write, by default for 5 minutes per 256 KiB. An HTTP session has no Abort at all (`runSession`,
-`internal/sqlhttp/handler.go`). The reclaimer selects the same holder again in each round, and so no other.
+**Cause.** The reclaimer gave an active session an error that does not end a write or a read of `COPY` data, and selected the same session in each round. An HTTP session could not be aborted at all, and each 256 KiB renewed the grace period of an aborted TCP session.
 
-**Open.** No fix has been tried.
+**Fix.** The reclaimer closes a session that has waited for its client for 50 ms. An abort ends the read of an HTTP body, and leaves 1 s in all for the remaining output on every transport.
 
-**Test.** The expected failure test/bugs/clients/unread_results_keep_query_memory.
+**Cost.** A reclaimed or terminated session can lose the rest of a committed statement's result.
+
+**Tests.** `TestSessionThatWaitsForItsClientYieldsMemory`, `TestSendTimeoutAppliesToEachPiece`, and clients/unread_results_keep_query_memory.

@@ -1,12 +1,13 @@
-# WebSocket pipelines exceed the node's memory
+# WebSocket pipelines exceeded the node's memory
 
 **Found by** an independent tester (a model).
 
-**How it shows.** WebSocket connections within the connection limits, each with a pipeline behind a waiting statement, take a query node beyond `--memory`.
+**How it showed.** WebSocket connections within the connection limits, each with a pipeline behind a waiting statement, took a query node beyond `--memory`.
 
-**Cause,** as read in the code. A tunnel (`forwardChunks`, `internal/sqlhttp/tunnel.go`) holds up to two queues of `maxQueuedSize` with the spare capacity of append, and the session another
-64 KiB (`maxRetainedBufferSize`, `internal/pgwire/input.go`). None is charged, while `getMaxNodeConnectionCount` (`internal/sql/connection_limits.go`) assumes 48 KiB for a whole connection.
+**Cause.** A tunnel's read-ahead of up to 200 KiB, a connection's input buffer of 64 KiB and the output buffer of a blocked write had no charge.
 
-**Open.** No fix has been tried.
+**Fix.** A tunnel queues more than one chunk only with a reservation that leaves half of the database's and the node's limits free. An input buffer that has held over 16 KiB, and a full output buffer, are charged. An idle tunnel drops a charged buffer.
 
-**Test.** The expected failure test/bugs/clients/websocket_pipelines_exceed_node_memory.
+**Cost.** Without spare memory, a Close frame behind more than 16 KiB of a pipeline is noticed only when the session reaches it.
+
+**Tests.** `TestTunnelWithoutAccountQueuesOneChunk`, `TestBuffersOfWaitingSessionsAreCharged`, and clients/websocket_pipelines_exceed_node_memory.

@@ -30,6 +30,7 @@ var concurrentCases = []struct {
 	{"concurrent texts", 4, 60, "SELECT", "SELECT length('" + strings.Repeat("x", 15_000_000) + "')"},
 	{"concurrent values", 12, 4, "SELECT", "SELECT length(upper(repeat('a', 60000000) || random()))"},
 	{"concurrent buffers", 12, 4, "SELECT", "SELECT length(array_to_string(array_fill(NULL::int, ARRAY[100000]), ',', repeat('a', 1000000)))"},
+	{"concurrent jsonb input", 12, 4, "SELECT", "SELECT jsonb_array_length(('[' || repeat('1,', 5000000) || '1]')::jsonb)"},
 }
 
 func TestConcurrentLargeValuesFitInBothNodeKinds(t *testing.T) {

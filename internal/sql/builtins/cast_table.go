@@ -202,7 +202,7 @@ func (c casts) addDateTimeCasts() {
 }
 
 func (c casts) addJSONCasts() {
-	c.add(types.JSON, types.JSONB, Assignment, adaptFallibleUnary(jsonb.Parse))
+	c.add(types.JSON, types.JSONB, Assignment, adaptUnary((*Context).ParseJSONB))
 	c.add(types.JSONB, types.JSON, Assignment, adaptPureUnary(jsonb.Value.String))
 	newError := func(value jsonb.Value, target *sqlType) error {
 		kind := value.GetKind().String()

@@ -126,7 +126,7 @@ func convertToJSONB(ctx *Context, t *sqlType, value datum) (jsonb.Value, error) 
 	}
 	text := types.NewBytes(appendJSONScalar(ctx, nil, t, value)).GetText()
 	if t.Family == types.FamilyJSON || isJSONNumber(t, value) {
-		return jsonb.Parse(text)
+		return ctx.ParseJSONB(text)
 	}
 	return jsonb.NewString(text), nil
 }

@@ -35,12 +35,13 @@ type Buffer struct {
 	// notices are the running action's unsent notices, which outlive its failure.
 	notices []*sqlstate.Error
 	// sendError is the first failure of Client.Send.
-	sendError error
+	sendError  error
+	clientWait *ClientWait
 }
 
 // MakeBuffer returns a buffer over data that charges large results to account.
-func MakeBuffer(client Client, data *[]byte, account *admission.MemoryAccount, meter *admission.Meter) Buffer {
-	return Buffer{Client: client, Data: data, account: account, meter: meter}
+func MakeBuffer(client Client, data *[]byte, account *admission.MemoryAccount, meter *admission.Meter, clientWait *ClientWait) Buffer {
+	return Buffer{Client: client, Data: data, account: account, meter: meter, clientWait: clientWait}
 }
 
 // Acquire takes memory from the pool.
@@ -72,12 +73,19 @@ func (b *Buffer) IsFull() bool { return b.GetSize() >= StreamingThreshold }
 // Send blocks, unmetered, until the client has been sent everything.
 func (b *Buffer) Send() error {
 	if b.GetSize() > 0 && b.sendError == nil {
+		if size := cap(*b.Data) - b.chargedSize; size > 0 && b.IsFull() {
+			// Each of a database's connections can block here.
+			b.account.ReserveAllocated(int64(size))
+			b.chargedSize += size
+		}
 		b.meter.PauseForNetwork()
+		b.clientWait.Start()
 		if err := b.Client.Send(*b.Data); err != nil {
 			b.sendError = &sqlstate.Error{
 				Severity: SeverityFatal, Code: sqlstate.ConnectionFailure, Message: "could not send data to client: " + err.Error(),
 			}
 		}
+		b.clientWait.End()
 		b.meter.ResumeAfterOutput()
 	}
 	b.Replace((*b.Data)[:0])

@@ -24,6 +24,14 @@ const (
 	uuidSize   = 16
 )
 
+// ParseJSONB is jsonb.Parse within the tenant's memory limit. s may be nil.
+func (s *Settings) ParseJSONB(text string) (jsonb.Value, error) {
+	if s == nil || s.BufferMeter == nil {
+		return jsonb.Parse(text)
+	}
+	return jsonb.ParseCharged(text, s.BufferMeter.ReserveWorkingMemory)
+}
+
 // ParseText is t's input function. It does not apply t's modifier (see ApplyTypmod). The result may alias text,
 // which must be valid UTF-8 without NUL (see CheckEncoding).
 func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
@@ -59,7 +67,7 @@ func (t *Type) ParseText(settings *Settings, text string) (Datum, error) {
 	case FamilyJSON:
 		return NewText(text), jsonb.Validate(text)
 	case FamilyJSONB:
-		value, err := jsonb.Parse(text)
+		value, err := settings.ParseJSONB(text)
 		return NewJSONB(value), err
 	case FamilyJSONPath:
 		path, err := jsonpath.Parse(text)

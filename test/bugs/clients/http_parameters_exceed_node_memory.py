@@ -1,14 +1,7 @@
-"""Four HTTP requests within the body limit take a query node about 50% beyond --memory.
+"""A query node stays within --memory under HTTP requests with millions of parameters (docs/guarantees.md).
 
 Each of four databases with the default budget sends one POST /sql of 15 MB, whose "params" is an array of one-digit numbers.
 The control sends bodies of the same size with one string parameter.
-
-Promise: docs/guarantees.md: nodes stay within --memory; docs/sql.md, Limits: a database's query memory is an eighth of it.
-Where --memory is the machine's or the container's limit, the kernel kills the node.
-
-Cause: streamedBody.Read (internal/sqlhttp/exchange.go) charges decodedSizeFactor = 8 bytes per byte of the body. executeRequest and
-executeQuery (internal/sqlhttp/request.go) turn each 2 bytes "0," into a json.RawMessage and a sql.Argument, about 30 bytes per byte
-plus the garbage of the growing slice, before anything compares the count with the statement's parameters.
 """
 import concurrent.futures
 import contextlib

@@ -1,13 +1,6 @@
-"""A small idle_in_transaction_session_timeout closes autocommit connections of prompt readers, with "bad record mac" under TLS.
+"""A small idle_in_transaction_session_timeout does not close the autocommit connections of prompt readers (docs/sql.md, Limits).
 
-Sixteen clients run autocommit UPDATEs over TLS with idle_in_transaction_session_timeout = 1 ms, and block in the read of each result. No
-client opens a block, and there is no fault apart from busy processors. Some connections end with "decryption failed or bad record mac"
-instead of the result of a committed UPDATE. PostgreSQL never applies this timeout outside a transaction.
-
-Promise (docs/sql.md, Limits): the connection closes only if the client does not read 256 KiB of a result in time.
-Cause: connection.Send (internal/pgwire/connection.go) sets an absolute write deadline before the write, so a scheduling delay of the query node
-counts as the client's, and the write fails without a system call although the socket buffer is empty. crypto/tls has consumed a sequence
-number for the unsent record, so the close_notify that closeWithCause sends next fails the client's MAC check. No bytes of two connections mix.
+Sixteen clients run autocommit UPDATEs over TLS with a timeout of 1 ms, beside busy processors, and block in the read of each result.
 CONTROL=1 keeps the default timeout.
 """
 import multiprocessing

@@ -1,11 +1,6 @@
-"""An HTTP client that reads a large result at a steady rate gets a truncated body with status 200 after one minute.
+"""An HTTP client that reads a large result at a steady rate for over a minute gets all of it (docs/sql.md, Limits).
 
-The client reads 30 MB at 256 KiB/s. A TCP client at the same rate, which is the control, gets all rows.
-
-Promise: docs/sql.md, Limits: "Time to read each 256 KiB of a result" is 5 minutes, and no limit on a whole response is listed.
-
-Cause: streamedBody.sendResponse (internal/sqlhttp/exchange.go) and plainExchange.sendResponse (internal/sqlhttp/plain_exchange.go) set one
-write deadline, transferTimeout, for the whole body. connection.Send (internal/pgwire/connection.go) renews its deadline for each 256 KiB.
+The client reads 30 MB at 256 KiB/s. The control is a TCP client at the same rate.
 """
 import http.client
 import json

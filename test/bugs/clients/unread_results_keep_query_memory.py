@@ -1,14 +1,7 @@
-"""Databases whose clients read a large result slowly keep the node's query memory, so their neighbors' statements fail with 53000.
+"""A node takes query memory from databases whose clients do not read a large result, so their neighbors get no 53000 (docs/sql.md, Limits).
 
 Six databases each hold 60 MB in a result that the client has not read yet: in one run FETCH ALL from a held cursor, in the other an
-HTTP response. Eleven neighbors then each need 30 MB, a quarter of their own limit, which the node must take from the largest holder.
-It never does, and the later neighbors get 53000. In the control, the holders' cursors are idle, and the node closes those sessions.
-
-Promise: docs/sql.md, Limits: a database that needs at most half of its limit takes memory from the one that holds the most.
-
-Cause: interruptLargestHolder (internal/sql/memory.go) gives an active session an error that is not FATAL, so Session.Interrupt does not
-call Abort, and connection.Send (internal/pgwire/connection.go) stays in its write, by default for 5 minutes per 256 KiB. An HTTP session has no
-Abort at all (runSession, internal/sqlhttp/handler.go). The reclaimer selects the same holder again in each round, and so no other.
+HTTP response. Eleven neighbors then each need 30 MB, a quarter of their own limit. In the control, the holders' cursors are idle.
 """
 import http.client
 import json

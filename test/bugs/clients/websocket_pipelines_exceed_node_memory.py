@@ -1,13 +1,7 @@
-"""WebSocket connections within the connection limits, each with a pipeline behind a waiting statement, take a query node beyond --memory.
+"""A query node stays within --memory while each WebSocket connection has a pipeline behind a waiting statement (docs/guarantees.md).
 
 Three databases open 2,400 connections, of the 2,730 that the node allows. Each sends a statement that waits, and 240 kB of further
 queries. The control sends the same bytes over TCP connections.
-
-Promise: docs/guarantees.md: nodes stay within --memory; docs/sql.md, Limits: one connection per 192 KiB of --memory.
-
-Cause: a tunnel (forwardChunks, internal/sqlhttp/tunnel.go) holds up to two queues of maxQueuedSize with the spare capacity of append, and the
-session another 64 KiB (maxRetainedBufferSize, internal/pgwire/input.go). None is charged, while getMaxNodeConnectionCount
-(internal/sql/connection_limits.go) assumes 48 KiB for a whole connection.
 """
 import resource
 import socket

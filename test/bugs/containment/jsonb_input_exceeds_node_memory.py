@@ -2,8 +2,6 @@
 
 The value is an array of 6.6 MB. The neighbor hashes 5 MB, which fits its own limit. Statements may be refused.
 
-Cause, not confirmed: jsonb input allocates outside the database's account, and the watchdog sees that only after a collection.
-
 CONTROL=1 parses values of 66 kB.
 """
 import contextlib

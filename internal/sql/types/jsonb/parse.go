@@ -2,6 +2,7 @@ package jsonb
 
 import (
 	"strings"
+	"unsafe"
 
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -15,6 +16,10 @@ const (
 	// Each container copies its content, so parsing costs the size times the depth. These bound it.
 	maxAverageDepth = 32
 	freeCopySize    = 256 << 20
+	// An open array encodes each segmentLength elements as one, because a Member can have 16 times the size of its text.
+	segmentLength = 256
+	// reservationInterval is the number of entries between two calls of parser.reserve.
+	reservationInterval = 4096
 )
 
 func newDepthError() error {
@@ -32,11 +37,17 @@ type parser struct {
 	members      []Member // A stack of the open containers' entries.
 	// visit, if set, receives the text of each entry of the outermost container.
 	visit func(key, text string)
+	// reserve is that of ParseCharged, or nil.
+	reserve    func(size int) error
+	entryCount int
 }
 
 // Parse is the input function of jsonb.
-func Parse(text string) (Value, error) {
-	p := parser{scanner: scanner{text: text}, builds: true}
+func Parse(text string) (Value, error) { return ParseCharged(text, nil) }
+
+// ParseCharged is Parse that passes its growing memory use to reserve, unless that is nil, and ends with the error of reserve.
+func ParseCharged(text string, reserve func(size int) error) (Value, error) {
+	p := parser{scanner: scanner{text: text}, builds: true, reserve: reserve}
 	return p.parseDocument()
 }
 
@@ -124,7 +135,7 @@ func (p *parser) parseContainer(kind Kind, closer byte) (Value, error) {
 	if p.depth++; p.depth > MaxDepth {
 		return "", newDepthError()
 	}
-	base := len(p.members)
+	base, segmentCount := len(p.members), 0
 	if err := p.advance(); err != nil {
 		return "", err
 	}
@@ -134,6 +145,10 @@ func (p *parser) parseContainer(kind Kind, closer byte) (Value, error) {
 	for hasEntry := p.kind != closer; hasEntry; {
 		if err := p.parseEntry(kind); err != nil {
 			return "", err
+		}
+		if start := base + segmentCount; kind == KindArray && len(p.members)-start == segmentLength {
+			p.members = append(p.members[:start], Member{Value: NewArrayOfValues(p.members[start:])})
+			segmentCount++
 		}
 		if hasEntry = p.kind == ','; hasEntry {
 			if err := p.advance(); err != nil {
@@ -151,7 +166,27 @@ func (p *parser) parseContainer(kind Kind, closer byte) (Value, error) {
 	case kind == KindObject:
 		return NewObject(entries), nil
 	}
-	return NewArrayOfValues(entries), nil
+	return joinSegments(entries[:segmentCount], entries[segmentCount:]), nil
+}
+
+// joinSegments returns the array of the elements of segments, each of which has segmentLength, and of the values of rest.
+func joinSegments(segments, rest []Member) Value {
+	segmentedCount := len(segments) * segmentLength
+	return newContainer(KindArray, segmentedCount+len(rest), func(i int) string {
+		if i < segmentedCount {
+			return string(segments[i/segmentLength].Value.getEntry(i % segmentLength))
+		}
+		return string(rest[i-segmentedCount].Value)
+	})
+}
+
+// chargeEntry counts an entry. The encoding exists twice when the outermost container ends, and members while it grows.
+func (p *parser) chargeEntry() error {
+	const offsetsSize = 6
+	if p.entryCount++; p.reserve == nil || p.entryCount%reservationInterval != 0 {
+		return nil
+	}
+	return p.reserve(2*(p.end+p.numberGrowth+cap(p.members)*int(unsafe.Sizeof(Member{}))) + offsetsSize*p.entryCount)
 }
 
 // parseEntry parses one element or member, and advances to the token after it.
@@ -170,6 +205,9 @@ func (p *parser) parseEntry(kind Kind) (err error) {
 		return sqlstate.Errorf(sqlstate.ProgramLimitExceeded, "a jsonb value of %d bytes is nested too deeply", len(p.text)).MarkRestriction()
 	}
 	if p.builds {
+		if err := p.chargeEntry(); err != nil {
+			return err
+		}
 		p.members = append(p.members, member)
 	} else if p.visit != nil && p.depth == 1 {
 		p.visit(member.Key, p.text[start:p.end])
