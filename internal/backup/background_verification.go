@@ -11,6 +11,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/backup/manifest"
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 const (
@@ -34,7 +35,11 @@ func (u *Uploader) verifyPeriodically(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		segmentCount, err := u.verifyLedSpans(ctx, store)
+		var segmentCount int
+		err := panics.Catch(func() (err error) {
+			segmentCount, err = u.verifyLedSpans(ctx, store)
+			return err
+		})
 		if err != nil {
 			u.reportFailure(ctx, err)
 		}

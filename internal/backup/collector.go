@@ -22,6 +22,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 const (
@@ -61,7 +62,7 @@ func (c *Collector) GetFailureCount() int64 { return c.failureCount.Load() }
 // Run collects garbage periodically until ctx ends.
 func (c *Collector) Run(ctx context.Context, node Node) {
 	for clock.SystemRuntime.Sleep(ctx, shardCheckInterval) == nil {
-		if err := c.CollectGarbage(ctx, node); err != nil && ctx.Err() == nil {
+		if err := panics.Catch(func() error { return c.CollectGarbage(ctx, node) }); err != nil && ctx.Err() == nil {
 			c.failureCount.Add(1)
 			c.config.Logger.Error("cannot collect the backup's garbage", "error", err)
 		}
@@ -293,7 +294,7 @@ func (c *Collector) visitDatabases(
 			if failures.skipDatabase(log.GetHomeKey(), extents) {
 				return nil
 			}
-			cause := visit(ctx, database, extents)
+			cause := panics.Catch(func() error { return visit(ctx, database, extents) })
 			if cause == nil || ctx.Err() != nil {
 				return cause
 			}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/backup/manifest"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 // Every inspectionRoundCount rounds, a node looks for its newest segments and for requested repairs.
@@ -45,7 +46,7 @@ func serveRequests[Request any](ctx context.Context, u *Uploader, requests chan 
 	for {
 		select {
 		case request := <-requests:
-			if err := serve(request); err != nil {
+			if err := panics.Catch(func() error { return serve(request) }); err != nil {
 				u.reportFailure(ctx, err)
 			}
 		case <-ctx.Done():

@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 const (
@@ -295,7 +296,11 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 		} else if u.deferHeldJob(run) {
 			continue
 		}
-		exported, err := u.runJob(ctx, run)
+		var exported *export
+		err := panics.Catch(func() (err error) {
+			exported, err = u.runJob(ctx, run)
+			return err
+		})
 		if exported == nil || err != nil {
 			u.finishJob(ctx, run, false, err)
 			continue
@@ -394,7 +399,7 @@ func (u *Uploader) writeBatches(ctx context.Context, writer int) {
 	var requests errgroup.Group
 	requests.SetLimit(maxConcurrentRequestCount)
 	for batch := u.collectBatch(ctx, writer); ctx.Err() == nil; batch = u.collectBatch(ctx, writer) {
-		err := u.writeBatch(ctx, batch)
+		err := panics.Catch(func() error { return u.writeBatch(ctx, batch) })
 		if err == nil {
 			err = u.checkStoreOfBatch(ctx, batch)
 		}
@@ -415,7 +420,7 @@ func (u *Uploader) writeBatches(ctx context.Context, writer int) {
 			requests.Go(func() error {
 				err := err
 				if err == nil {
-					err = u.recordUpload(ctx, exported)
+					err = panics.Catch(func() error { return u.recordUpload(ctx, exported) })
 				}
 				if e := exported.export; err == nil && e.endsWithOptionalImage {
 					// Retention removes the changes before the image, whose time proves none to judgeTombstone. Without this one,

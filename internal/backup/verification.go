@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 // VerificationReport is the result of Store.VerifyBackup.
@@ -169,7 +170,11 @@ func (v *verification) checkObjects(ctx context.Context, extents map[databaseKey
 	group.SetLimit(directoryReaderCount)
 	for id := range unchecked {
 		group.Go(func() error {
-			damage, err := v.store.checkObject(ctx, id)
+			var damage *objectDamage
+			err := panics.Catch(func() (err error) {
+				damage, err = v.store.checkObject(ctx, id)
+				return err
+			})
 			if isDamagedObject(err) {
 				damage = &objectDamage{cause: err}
 			} else if err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/panics"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -32,6 +33,11 @@ const (
 
 // Runtime lets a simulation run clients deterministically. Apart from its Sleep, a client blocks only in kv.Sender.
 type Runtime = clock.Runtime
+
+// recoveringRuntime ends only the background task that panics. Home expires the locks and finishes the commits that it leaves.
+type recoveringRuntime struct{ Runtime }
+
+func (r recoveringRuntime) Go(task func()) { r.Runtime.Go(func() { _ = panics.Run(task) }) }
 
 // Config configures a Client.
 type Config struct {
@@ -74,7 +80,7 @@ func New(config Config) *Client {
 	config.SpillSize = cmp.Or(config.SpillSize, invariants.VaryValue("SpillSize", 16<<20, 32<<10))
 	config.MaxOnePhaseSize = cmp.Or(config.MaxOnePhaseSize, invariants.VaryValue("MaxOnePhaseSize", 1<<20, 8<<10))
 	return &Client{
-		config: config, runtime: config.Runtime, states: newStateCache(),
+		config: config, runtime: recoveringRuntime{config.Runtime}, states: newStateCache(),
 		databases: otter.Must(&otter.Options[string, *database]{MaximumSize: maxCachedDatabaseCount}),
 	}
 }

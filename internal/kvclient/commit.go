@@ -180,5 +180,8 @@ func (t *txn) commitOnePhase(ctx context.Context, commit *message.Commit, respon
 		case !hasStatus(err, message.StatusAborted):
 			return err
 		}
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 // maxParallelRequestCount bounds the requests that one transaction has in flight.
@@ -41,7 +42,7 @@ func (g *requestGroup) start(task func() error) error {
 	g.runningCount++
 	g.mutex.Unlock()
 	g.runtime.Go(func() {
-		err := task()
+		err := panics.Catch(task)
 		g.mutex.Lock()
 		defer g.mutex.Unlock()
 		g.runningCount, g.firstError = g.runningCount-1, cmp.Or(g.firstError, err)

@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 // getOutcome returns a two-phase commit's version, or zero if it is aborted. If it is undecided, the result is
@@ -102,7 +103,7 @@ func (c *Client) StartTask(ctx context.Context, databasePrefix []byte, task mess
 	if task.IsOperator {
 		owner.operatorFlag = message.FlagOperator
 	}
-	c.runtime.Go(func() { done(owner.runTask(ctx, task)) })
+	c.runtime.Go(func() { done(panics.Catch(func() error { return owner.runTask(ctx, task) })) })
 }
 
 func (d *database) runTask(ctx context.Context, task message.Task) (err error) {

@@ -17,6 +17,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/network"
+	"github.com/baltra/baltradb/internal/panics"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/workerpool"
 )
@@ -92,11 +93,16 @@ func (n *Network) Accept(connection net.Conn, proof []byte) bool {
 	return isValid
 }
 
-// Handle makes handler answer the calls of method, each on its own goroutine.
+// Handle makes handler answer the calls of method, each on its own goroutine. A panic fails the call.
 func (n *Network) Handle(method rpc.Method, handler func(request []byte) (reply []byte, err error)) {
 	n.endpoint.Handle(method, func(request rpc.Request) {
 		n.handlers.StartTask(func() {
-			if reply, err := handler(request.Payload); err != nil {
+			var reply []byte
+			err := panics.Catch(func() (err error) {
+				reply, err = handler(request.Payload)
+				return err
+			})
+			if err != nil {
 				request.Fail(err)
 			} else {
 				request.Reply(reply)

@@ -1,6 +1,8 @@
 package peer_test
 
 import (
+	"io"
+	"net"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -18,4 +20,27 @@ func TestSQLPortServesOnlyNodesWithTheSecret(t *testing.T) {
 		network.Close()
 		require.Equal(t, isAccepted, err == nil, "%s: %v", secret, err)
 	}
+}
+
+func TestPanicOfAHandlerFailsOnlyItsCall(t *testing.T) {
+	server, client := peer.NewNetwork(peer.Config{}), peer.NewNetwork(peer.Config{})
+	defer server.Close()
+	defer client.Close()
+	server.Handle(rpc.MethodForward, func(request []byte) ([]byte, error) { return []byte{request[0]}, nil })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	go func() {
+		const headerSize, proofSize = 8, 32
+		greeting := make([]byte, headerSize+proofSize)
+		if connection, err := listener.Accept(); err == nil {
+			_, _ = io.ReadFull(connection, greeting)
+			server.Accept(connection, greeting[headerSize:])
+		}
+	}()
+	_, err = client.Call(t.Context(), listener.Addr().String(), rpc.MethodForward, nil)
+	require.ErrorContains(t, err, "index out of range")
+	reply, err := client.Call(t.Context(), listener.Addr().String(), rpc.MethodForward, []byte{1})
+	require.NoError(t, err)
+	require.Equal(t, []byte{1}, reply)
 }

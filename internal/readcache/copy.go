@@ -119,7 +119,7 @@ func (c *databaseCopy) applyUpdate(startOffset uint64, update *message.StreamUpd
 		c.dropLocked()
 	case !c.isCatchingUp:
 		c.isCatchingUp = true
-		runtime.Go(c.catchUp)
+		c.startTask(c.catchUp)
 	}
 }
 

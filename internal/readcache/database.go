@@ -66,7 +66,7 @@ func (d *database) recordMiss() {
 	readRate := float64(missCount) / max(now-time.Duration(d.firstMissAt.Load()), time.Second).Seconds()
 	if d.cache.startLoad(loaded, size, readRate) {
 		d.missCount.Store(0)
-		d.cache.config.Runtime.Go(loaded.load)
+		loaded.startTask(loaded.load)
 	} else {
 		d.current.Store(nil)
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/pagetree"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 // No statement waits for the requests of this file. They need no confirmed leader, because the state at an applied version is the same
@@ -23,6 +24,17 @@ func (c *databaseCopy) readStream(position message.StreamPosition) *message.Stre
 		return &response.StreamUpdates[0]
 	}
 	return &message.StreamUpdate{Outcome: message.StreamEnded}
+}
+
+// startTask runs task in the background, and drops the copy if it panics.
+func (c *databaseCopy) startTask(task func()) {
+	c.database.cache.config.Runtime.Go(func() {
+		if panics.Run(task) != nil {
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.dropLocked()
+		}
+	})
 }
 
 // load reads the database at the version of its stream's end.

@@ -39,6 +39,7 @@ type connection struct {
 	// credentials are those of connectionString, which the last request had.
 	connectionString string
 	credentials      credentials
+	isFinished       bool
 }
 
 // takeOverConnection follows a successful query, whose response has a Content-Length.
@@ -130,6 +131,11 @@ func (c *connection) serveRequests(unread []byte) {
 
 // finish returns the connection to net/http with unread, the start of a request, or closes it if there is none.
 func (c *connection) finish(unread []byte) {
+	if c.isFinished {
+		_ = c.transport.Close() // The first call has panicked.
+		return
+	}
+	c.isFinished = true
 	c.task.Detach()
 	defer c.handler.connections.Done()
 	c.stopDraining()

@@ -9,6 +9,8 @@
 **Fix.** Such a read passes the table lock too, and the holder waits for the reader's end. It returns the same rows as before, those of its snapshot.
 Replaying the holder was rejected, because that can fail a block where none fails now.
 
+If the reader then writes the locked table, neither block can go first, and one gets `40P01`, as it does behind DDL.
+
 **Cost.** The holder keeps waiting for the reader, as it did before the deadlock.
 
 **Tests.** `TestDeadlockedReaderPassesATableLockAndKeepsItsLocks` and test/bugs/transactions/deadlock_of_reader_gives_later_40001.

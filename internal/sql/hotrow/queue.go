@@ -25,6 +25,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/panics"
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/sql/cache"
 	"github.com/baltra/baltradb/internal/sql/transaction"
@@ -233,7 +234,7 @@ func (q *Queues) startBatchLocked(row uint64, waiting []*member) {
 	first := waiting[0].Statement
 	go func() {
 		defer cancel(nil)
-		q.runBatch(ctx, row, first.Row, first.SessionID)
+		_ = panics.Run(func() { q.runBatch(ctx, row, first.Row, first.SessionID) })
 	}()
 }
 

@@ -157,12 +157,16 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	if a.header == nil {
 		return message.StatusNotFound
 	}
-	a.tenant.mutex.Lock()
-	a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
-	state, resolved, usage := a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
-	a.recordLogReadLocked()
-	excessVersion, gapVersion := a.view.backlog.excessVersion, a.view.gapVersion
-	a.tenant.mutex.Unlock()
+	var state message.BackupState
+	var resolved, excessVersion, gapVersion kv.Version
+	var usage kv.Usage
+	_ = a.withLock(func() error {
+		a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
+		state, resolved, usage = a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
+		a.recordLogReadLocked()
+		excessVersion, gapVersion = a.view.backlog.excessVersion, a.view.gapVersion
+		return nil
+	})
 
 	var result kv.Result
 	a.response.Version = resolved

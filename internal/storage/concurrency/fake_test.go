@@ -77,6 +77,10 @@ func (l *fakeLeadership) Confirm(done func(bool)) {
 	l.script.clock.AfterFunc(0, func() { done(!l.isStopped) })
 }
 
+func (l *fakeLeadership) Resign() {
+	l.script.clock.AfterFunc(0, func() { l.script.replaceLeaderships(false, nil) })
+}
+
 func (l *fakeLeadership) Propose(command *replica.Command, done func(replica.Outcome)) {
 	l.script.proposals = append(l.script.proposals, heldProposal{leadership: l, command: command, done: done})
 }

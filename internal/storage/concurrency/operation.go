@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/panics"
 	"github.com/baltra/baltradb/internal/storage/locktable"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
@@ -83,8 +84,8 @@ func (o *operation) start() {
 	if o.queueIfSaturated() {
 		return
 	}
-	if o.request.GetType() == message.TypeCommit && !o.isLarge && o.tenant.isLatchContended() {
-		o.readConditionKeys()
+	if o.request.GetType() == message.TypeCommit && !o.isLarge && o.tenant.isLatchContended() && panics.Run(o.readConditionKeys) != nil {
+		o.existences = nil
 	}
 	o.run()
 }
@@ -157,6 +158,8 @@ type attempt struct {
 	lockCost admission.Cost
 	// reservedSize is what admitCommand has reserved.
 	reservedSize int64
+	// hasProposed is set once a proposal owns the operation.
+	hasProposed bool
 	// granted are the operations to run when the attempt ends.
 	granted []*operation
 }
@@ -175,7 +178,7 @@ func (o *operation) evaluate(pacer *admission.Pacer) {
 		return
 	}
 	a := attemptPool.Get().(*attempt)
-	a.operation, a.view, a.header, a.isCharged, a.pacer = o, nil, nil, false, pacer
+	a.operation, a.view, a.header, a.isCharged, a.hasProposed, a.pacer = o, nil, nil, false, false, pacer
 	a.response = message.Response{Results: a.response.Results[:0], Prefetched: a.response.Prefetched[:0]}
 	err, server := errNotLeader, o.server
 	server.useEngine(func() { err = a.execute() })
@@ -213,7 +216,7 @@ func (a *attempt) execute() (err error) {
 	defer func() {
 		if failure := recover(); failure != nil {
 			a.server.config.Logger.Error("request panicked", "panic", failure, "stack", string(debug.Stack()))
-			err = fmt.Errorf("storage request of type %d panicked: %v", a.request.GetType(), failure)
+			err = a.endAfterPanic(err, failure)
 		}
 	}()
 	if err := a.attach(); err != nil {
@@ -233,6 +236,25 @@ func (a *attempt) execute() (err error) {
 		a.view.leader.addLoad(a.view, a.reader.Cost)
 	}
 	return err
+}
+
+// endAfterPanic returns the result of an attempt that has panicked with failure. err is that of dispatch, if it has returned.
+func (a *attempt) endAfterPanic(err error, failure any) error {
+	if a.hasProposed || errors.Is(err, errHandedOver) {
+		// The new owner reports the outcome.
+		return errHandedOver
+	}
+	err = fmt.Errorf("storage request of type %d panicked: %v", a.request.GetType(), failure)
+	if a.view == nil || !a.hasTrait(isWrite) {
+		return err
+	}
+	// The view may keep the effects of a command that was never proposed. A redirection would repeat the panic.
+	a.view.leader.isStopped.Store(true)
+	a.view.leader.leadership.Resign()
+	var response message.Response
+	setFailure(&response, err)
+	a.sendResponse(&response)
+	return errHandedOver
 }
 
 // attach finds the leadership and the view that the request addresses.

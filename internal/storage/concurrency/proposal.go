@@ -188,6 +188,7 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 	rangeLeader.proposeLocked(&replica.Command{
 		Batch: a.writer.CopyBatch(), Summary: usage, SizeDelta: pending.sizeDelta, DatabaseCountDelta: pending.databaseCountDelta,
 	}, version, pending.finish)
+	a.hasProposed = true
 	return errHandedOver
 }
 

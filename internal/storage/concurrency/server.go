@@ -24,6 +24,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/panics"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
@@ -152,16 +153,22 @@ func (s *Server) useEngine(use func()) bool {
 // Handle implements kv.Handler.
 func (s *Server) Handle(clusterKey, request []byte, responder kv.Responder) {
 	op := &operation{server: s, clusterKey: clusterKey, responder: responder}
-	err := op.request.Decode(request)
+	err := panics.Catch(func() error { return op.request.Decode(request) })
 	prefix := keys.GetDatabasePrefix(clusterKey)
 	list, isList := op.request.Body.(*message.List)
 	switch {
 	case err != nil:
 		responder.Reply(encodeFailure(err), false)
 	case op.request.GetType() == message.TypeCheckStreams:
-		s.checkStreams(clusterKey, op.request.Body.(*message.CheckStreams), responder)
+		if err := panics.Run(func() { s.checkStreams(clusterKey, op.request.Body.(*message.CheckStreams), responder) }); err != nil {
+			responder.Reply(encodeFailure(err), false)
+		}
 	case isList:
-		s.config.Scheduler.Submit(&s.backgroundShare, func() { op.listDatabases(list) })
+		s.config.Scheduler.Submit(&s.backgroundShare, func() {
+			if err := panics.Run(func() { op.listDatabases(list) }); err != nil {
+				responder.Reply(encodeFailure(err), false)
+			}
+		})
 	case prefix == nil || s.findLeader(clusterKey) == nil:
 		responder.Redirect()
 	default:

@@ -16,6 +16,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/panics"
 )
 
 // markerKey never has a value.
@@ -130,7 +131,10 @@ func (x *TableExport) PrepareTable(index int) (path string, layer int, err error
 				<-earlier[next-preparationConcurrency].done
 			}
 			if !x.isRemoved.Load() {
-				started.path, started.err = x.makeIngestibleFile(next)
+				started.err = panics.Catch(func() (err error) {
+					started.path, err = x.makeIngestibleFile(next)
+					return err
+				})
 			}
 		}()
 	}

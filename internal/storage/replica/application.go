@@ -45,6 +45,8 @@ type Leadership interface {
 	// Propose replicates command and takes ownership of it. The commands of one leadership are applied in the order
 	// of the calls, and if one is applied then so are all earlier ones. The callbacks run in that order too.
 	Propose(command *Command, done func(Outcome))
+	// Resign ends the leadership. Its replica starts another once the proposed commands are applied.
+	Resign()
 }
 
 // LeaseHolder is the optional part of a Leadership that Config.ReadLease turns on.

@@ -53,6 +53,14 @@ func (l *leadership) GetDescriptor() *kv.RangeDescriptor { return l.descriptor.L
 
 func (l *leadership) Confirm(done func(isConfirmed bool)) { l.store.confirmer.confirm(l, done) }
 
+func (l *leadership) Resign() {
+	l.store.postUnlessHalted(func() {
+		if l.replica.leadership == l {
+			l.store.abandonLeadership(l.replica)
+		}
+	})
+}
+
 func (l *leadership) Propose(command *Command, done func(Outcome)) {
 	inbox := &l.store.inbox
 	inbox.mutex.Lock()

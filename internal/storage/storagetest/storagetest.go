@@ -339,6 +339,10 @@ func (l *leadership) Confirm(done func(bool)) {
 	})
 }
 
+func (l *leadership) Resign() {
+	l.cluster.t.Errorf("a request to range %d has panicked", l.descriptor.RangeID)
+}
+
 func (l *leadership) Propose(command *replica.Command, done func(replica.Outcome)) {
 	l.cluster.enqueue(func() { done(l.apply(command)) })
 }
