@@ -113,8 +113,8 @@ func (m *Meter) SwitchStatement() {
 	if isExpensive {
 		classifier.AddExpensiveCost(max(0, m.statement.getOwnStartCost()-ended.getOwnStartCost()-ended.expensiveCost))
 	}
-	if ended.hasRun {
-		m.owedCost = m.statement.getOwnStartCost()
+	if ended.hasRun && (!ended.isCommit || !m.isRefused) {
+		m.owedCost, m.isRefused = m.statement.getOwnStartCost(), false
 	}
 	if ended.hasRun && !ended.isCommit && !m.hasWritten {
 		m.commitShape = ended.key.shape
@@ -153,7 +153,7 @@ func (m *Meter) RecordWrite() {
 func (m *Meter) DiscardRefusedCost() {
 	if !m.statement.hasRun {
 		m.unreportedCost -= min(m.unreportedCost, max(0, m.totalCost-m.owedCost))
-		m.owedCost = max(m.owedCost, m.totalCost)
+		m.owedCost, m.isRefused = max(m.owedCost, m.totalCost), true
 	}
 }
 

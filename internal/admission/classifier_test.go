@@ -154,7 +154,9 @@ func TestRefusalKeepsTheCostOfEarlierStatements(t *testing.T) {
 		meter.SwitchStatement()
 		meter.Charge(5 * RequestUnit)
 		meter.DiscardRefusedCost()
-		// This is the cost of the error's reply, which the next refusal discards.
+		// The next refusal discards the cost of the COMMIT that ends the failed block.
+		meter.SwitchStatement()
+		meter.StartCommit(RequestUnit)
 		meter.Charge(RequestUnit)
 	}
 	require.Equal(t, 41*RequestUnit, meter.TakeUnreportedCost())

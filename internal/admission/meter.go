@@ -43,7 +43,9 @@ type Meter struct {
 	ctx       context.Context // Step is called from loops that have no context.
 
 	// owedCost is the part of totalCost that DiscardRefusedCost leaves.
-	owedCost Cost
+	// isRefused is set until a statement runs after a refusal, so that the COMMIT of a refused block is as free as its ROLLBACK.
+	owedCost  Cost
+	isRefused bool
 	// commitShape is that of the transaction's last statement that wrote, if hasWritten is set, or else of its last one.
 	commitShape uint64
 	hasWritten  bool

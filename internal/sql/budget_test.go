@@ -158,3 +158,15 @@ func TestEmptyQueriesAreNeverThrottled(t *testing.T) {
 		require.Equal(t, "53400", connection.TryRun(text), "%.10q", text)
 	}
 }
+
+func TestUnlockInFromClauseIsNeverThrottled(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 5000, MaxStorageSize: 1 << 30})
+	holder := sqltest.Connect(t, url)
+	holder.Run("CREATE TABLE pg_advisory_unlock (id int); CREATE TABLE hashtext (id int); SELECT pg_advisory_lock(1), pg_advisory_lock(2)")
+	require.Equal(t, "53400", holder.TryRun("SELECT count(*) FROM generate_series(1, 10000000000)"))
+	require.Equal(t, "t", holder.Run("SELECT * FROM pg_advisory_unlock(1)"))
+	require.Equal(t, "t", holder.Run("SELECT * FROM pg_catalog.pg_advisory_unlock(2) AS result;"))
+	for _, source := range []string{"pg_advisory_unlock", "pg_advisory_unlock(1), hashtext", "hashtext AS pg_advisory_unlock(id)", "hashtext pg_advisory_unlock(id)"} {
+		assert.Equal(t, "53400", holder.TryRun("SELECT * FROM "+source), source)
+	}
+}

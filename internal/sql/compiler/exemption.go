@@ -46,7 +46,7 @@ func isExemptFromBudget(text string) bool {
 
 func isExemptQuery(text string) bool { return isUnlockQuery(text) || isActivityQuery(text) }
 
-// isUnlockQuery reports whether text is one SELECT that calls unlockFunctions on literals and parameters.
+// isUnlockQuery reports whether text is one SELECT that calls unlockFunctions on literals and parameters, in its select list or after "* FROM".
 func isUnlockQuery(text string) (hasUnlock bool) {
 	if len(text) > maxExemptLength {
 		return false
@@ -56,13 +56,21 @@ func isUnlockQuery(text string) (hasUnlock bool) {
 	if !previous.IsKeyword("select") {
 		return false
 	}
-	nestingDepth := 0
+	nestingDepth, hasFrom := 0, false
 	for range maxExemptTokenCount {
 		token := lexer.Next()
 		switch {
 		case token.Kind == parser.TokenEnd:
 			return hasUnlock
 		case previous.Text == ";":
+			return false
+		case token.Text == "*" && previous.IsKeyword("select"):
+			if hasFrom = skipToUnlockArguments(&lexer); !hasFrom {
+				return false
+			}
+			hasUnlock, nestingDepth = true, 1
+		// A further item could be a table.
+		case hasFrom && nestingDepth == 0 && token.Text == ",":
 			return false
 		case token.Text == "(":
 			nestingDepth++
@@ -79,6 +87,18 @@ func isUnlockQuery(text string) (hasUnlock bool) {
 		previous = token
 	}
 	return false
+}
+
+// skipToUnlockArguments reports whether the next tokens are FROM, one of unlockFunctions and an opening parenthesis.
+func skipToUnlockArguments(lexer *parser.Lexer) bool {
+	if !lexer.Next().IsKeyword("from") {
+		return false
+	}
+	name := lexer.Next()
+	if name.IsKeyword("pg_catalog") && lexer.Next().Text == "." {
+		name = lexer.Next()
+	}
+	return slices.ContainsFunc(unlockFunctions, name.IsKeyword) && lexer.Next().Text == "("
 }
 
 func isCheapValue(token parser.Token) bool {
