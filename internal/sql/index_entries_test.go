@@ -157,14 +157,36 @@ func TestBulkWritesReadOldEntriesInBatches(t *testing.T) {
 				session.Run(statement)
 				continue
 			}
-			results, err := session.Exec(t.Context(), "EXPLAIN ANALYZE "+statement).ReadAll()
-			require.NoError(t, err)
-			roundTripCount := -1
-			for _, row := range results[0].Rows {
-				_, _ = fmt.Sscanf(string(row[0]), "Round Trips: %d", &roundTripCount)
-			}
-			require.True(t, roundTripCount > 0 && roundTripCount < 200, "%s took %d round trips", statement, roundTripCount)
+			require.Less(t, countRoundTrips(t, session, statement), 200, statement)
 			require.Equal(t, "0", session.Run("SELECT count(*) FROM baltradb_check_indexes()"), statement)
 		}
 	})
+}
+
+func TestUnbatchedWritesScanEntryLists(t *testing.T) {
+	url, _ := createDatabaseAtVersion(t, clusterconfig.LatestVersion)
+	session := sqltest.Connect(t, url)
+	session.Run(`CREATE FUNCTION fold_name(name text) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT lower($1)';
+		CREATE FUNCTION change_name(name text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN substr(md5(name), 1, 8); END';
+		CREATE TABLE item (id int PRIMARY KEY, name text);
+		CREATE INDEX ON item (fold_name(name)); CREATE INDEX ON item (fold_name(name), id) WHERE name < '2';
+		INSERT INTO item SELECT id, md5(id::text) FROM generate_series(1, 5000) id`)
+	for statement, maxRoundTripCount := range map[string]int{
+		"UPDATE item SET name = change_name(name)":                                                                              1000,
+		"UPDATE item SET id = id - 100000, name = change_name(name)":                                                            1000,
+		"UPDATE item SET name = change_name(other.name) FROM (SELECT * FROM item ORDER BY name) other WHERE item.id = other.id": 20000,
+	} {
+		require.Less(t, countRoundTrips(t, session, statement), maxRoundTripCount, statement)
+		require.Equal(t, "0", session.Run("SELECT count(*) FROM baltradb_check_indexes()"), statement)
+	}
+}
+
+func countRoundTrips(t *testing.T, session *sqltest.Connection, statement string) (roundTripCount int) {
+	results, err := session.Exec(t.Context(), "EXPLAIN ANALYZE "+statement).ReadAll()
+	require.NoError(t, err)
+	for _, row := range results[0].Rows {
+		_, _ = fmt.Sscanf(string(row[0]), "Round Trips: %d", &roundTripCount)
+	}
+	require.Positive(t, roundTripCount)
+	return roundTripCount
 }

@@ -37,8 +37,8 @@ Both also happened if a row was written under another value of a setting, and de
 `baltradb_check_indexes()` compares the lists too. Hints remain only for indexes from before the finalization, where these faults stay until the `REINDEX` that the changelog asks for.
 
 An independent tester (a model) showed that the request for each row made a `DELETE` of 20,000 rows exceed the default burst. `UPDATE`, `DELETE`, `MERGE` and cascades now read the lists or hinted entries of a batch together
-(`TestBulkWritesReadOldEntriesInBatches`, test/bugs/sql/function_index_delete_exceeds_budget). An upsert, which already took one request for each row of such a table, takes one more for each index that it changes.
-So does a statement with a volatile call, or with a trigger that can change settings.
+(`TestBulkWritesReadOldEntriesInBatches`, test/bugs/sql/function_index_delete_exceeds_budget). Another tester found four statements that cannot read ahead, such as an upsert or one with a volatile call.
+From their 256th row on, those scan 64 lists at a time, which read-locks some of other rows (`TestUnbatchedWritesScanEntryLists`, test/bugs/sql/function_index_write_with_routine_exceeds_budget). Without lists, they still take a request for each row.
 
 **Rejected.** A search could fetch each row and call the function again, but that leaves the false `23505`. The list could be a field of the row, which saves the read, but `CREATE INDEX` would then rewrite every row.
 

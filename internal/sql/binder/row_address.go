@@ -21,10 +21,10 @@ func (b *Binder) makeRowAddress(source *plan.Source) *plan.Expr {
 }
 
 // containsRowAddress reports whether the value of expr contains a tid, or is computed from one within the statement.
-// Numbers and booleans, such as counts, have no such order.
+// Booleans and counts depend only on its identity.
 func (b *Binder) containsRowAddress(expr *plan.Expr) bool {
 	switch {
-	case expr == nil || expr.Type == nil || expr.Type.Category == types.CategoryNumeric || expr.Type.Category == types.CategoryBoolean:
+	case expr == nil || expr.Type == nil || expr.Type.Category == types.CategoryBoolean || expr.Call != nil && expr.Name == "count":
 		return false
 	case containsTID(expr.Type):
 		return true

@@ -83,10 +83,13 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 			return err
 		}
 	}
+	effectCount := q.environment.calls.effectCount
 	for _, search := range searches {
-		// An earlier action may have changed, moved or deleted some of the children.
+		// An earlier action may have changed, moved or deleted some of the children. Its trigger may have added one, whose own
+		// check passes if another parent has taken over the key.
+		mayHaveNewChild := !search.isDelete && q.environment.calls.effectCount != effectCount
 		isOutdated := func(child childRow) bool { return q.environment.Txn.IsWrittenSince(child.key, search.readAt) }
-		if slices.ContainsFunc(search.children, isOutdated) {
+		if mayHaveNewChild || slices.ContainsFunc(search.children, isOutdated) {
 			if err := q.findChildren(search); err != nil {
 				return err
 			}
@@ -109,7 +112,15 @@ func (s *childSearch) firesTriggers() bool {
 
 // firesBeforeRowTriggers reports whether a trigger can change the children of one key during the action for another.
 func (s *childSearch) firesBeforeRowTriggers() bool {
-	return s.firesTriggers() && slices.ContainsFunc(s.reference.WritableChild.Triggers, func(trigger *plan.Trigger) bool { return trigger.Type.Has(beforeRow) })
+	return s.firesTriggers() &&
+		slices.ContainsFunc(s.reference.WritableChild.Triggers, func(trigger *plan.Trigger) bool { return trigger.Type.Has(beforeRow | s.getChildEvent()) })
+}
+
+func (r *removal) getChildEvent() catalog.TriggerType {
+	if r.isDelete && r.action == catalog.ActionCascade {
+		return catalog.TriggerOnDelete
+	}
+	return catalog.TriggerOnUpdate
 }
 
 // dependsOnParentOrder reports whether running one search after the other would apply different actions to one child in
@@ -195,12 +206,9 @@ func (q *mutationQueue) modifyChildren(search *childSearch) error {
 		triggers.AddTriggerDepth(1)
 		defer triggers.AddTriggerDepth(-1)
 	}
-	event, positions := catalog.TriggerOnUpdate, reference.ChildPositions
+	event, positions := search.getChildEvent(), reference.ChildPositions
 	if search.isDelete {
 		positions = reference.DeletePositions
-		if search.action == catalog.ActionCascade {
-			event = catalog.TriggerOnDelete
-		}
 	}
 	if err := writer.startEvent(event, positions); err != nil {
 		return err

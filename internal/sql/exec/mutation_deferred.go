@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -65,11 +66,60 @@ func (d *DeferredChecks) Flush(environment *Environment) error {
 	return nil
 }
 
-// runDeferredEvents keeps the order of triggers and foreign-key checks. Key checks follow the last trigger, because
-// PostgreSQL queues one only for a row that has met a duplicate, which is not known here.
+// runDeferredEvents has the outcome of running events in their order. It first tries all checks in one batch, because a trigger
+// that invalidates one queues a check of its own.
 func runDeferredEvents(environment *Environment, events []deferredEvent) error {
+	ctx, txn := environment.StatementContext, environment.Txn
+	calls, checks := splitBy(events, func(event deferredEvent) bool { return event.call != nil })
+	if len(calls) == 0 || len(checks) == 0 {
+		return runEventsInOrder(environment, events)
+	}
+	// A violation of an earlier statement must not be taken for one of checks.
+	if err := txn.Check(ctx); err != nil {
+		return err
+	}
+	savepoint := txn.Savepoint()
+	err := runEventsInOrder(environment, checks)
+	if err == nil {
+		err = txn.Check(ctx)
+	}
+	if err == nil {
+		return runEventsInOrder(environment, calls)
+	} else if sqlstate.Convert(err).Code[:2] != "23" {
+		return err
+	}
+	txn.RollbackTo(savepoint)
+	return runEventsInOrder(environment, dropRepeatedKeyChecks(events))
+}
+
+// dropRepeatedKeyChecks keeps only the last check of each key, because PostgreSQL queues none for the first row that has a key.
+func dropRepeatedKeyChecks(events []deferredEvent) (kept []deferredEvent) {
+	isChecked := map[string]bool{}
+	for _, event := range slices.Backward(events) {
+		if check := event.keyCheck; check != nil && check.index.Constraint != catalog.ConstraintExclusion {
+			key := string(table.AppendKeyPrefix(nil, check.index, check.values))
+			if isChecked[key] {
+				continue
+			}
+			isChecked[key] = true
+		}
+		kept = append(kept, event)
+	}
+	slices.Reverse(kept)
+	return kept
+}
+
+// runEventsInOrder batches the checks between two triggers.
+func runEventsInOrder(environment *Environment, events []deferredEvent) error {
 	var checks []deferredCheck
 	var keyChecks []keyCheck
+	runChecks := func() error {
+		defer func() { checks, keyChecks = nil, nil }()
+		if err := verifyKeys(environment, keyChecks); err != nil {
+			return err
+		}
+		return runDeferredChecks(environment, checks)
+	}
 	for _, event := range events {
 		switch {
 		case event.check != nil:
@@ -77,19 +127,15 @@ func runDeferredEvents(environment *Environment, events []deferredEvent) error {
 		case event.keyCheck != nil:
 			keyChecks = append(keyChecks, *event.keyCheck)
 		default:
-			if err := runDeferredChecks(environment, checks); err != nil {
+			if err := runChecks(); err != nil {
 				return err
 			}
-			checks = nil
 			if err := runDeferredCall(environment, *event.call); err != nil {
 				return err
 			}
 		}
 	}
-	if err := verifyKeys(environment, keyChecks); err != nil {
-		return err
-	}
-	return runDeferredChecks(environment, checks)
+	return runChecks()
 }
 
 func runDeferredCall(environment *Environment, call TriggerCall) (err error) {

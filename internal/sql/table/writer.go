@@ -88,7 +88,7 @@ func (w *Writer) SetSession(viewer Viewer, meter *admission.Meter) {
 		if finder := encoder.finder; finder != nil {
 			finder.discardScan(w.meter)
 			finder.prefetched.discard(w.meter)
-			finder.hasScanned, finder.foundKeys, finder.foundList = false, nil, nil
+			finder.hasScanned, finder.foundKeys, finder.foundList, finder.missCount = false, nil, nil, 0
 		}
 	}
 	w.viewer, w.meter, w.FollowingRows = viewer, meter, nil
