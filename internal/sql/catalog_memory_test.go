@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/prometheus/client_golang/prometheus"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/pgwire"
@@ -143,5 +144,50 @@ func TestLargeCatalogsYieldMemoryToNeighbors(t *testing.T) {
 	}
 	for _, neighbor := range neighbors {
 		neighbor.Run("MOVE 1 FROM c")
+	}
+}
+
+func getLiveHeapSize() int {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // The second collection empties the pools.
+	runtime.ReadMemStats(&statistics)
+	return int(statistics.HeapAlloc)
+}
+
+func TestPlansDoNotRetainReplacedCatalogs(t *testing.T) {
+	const commentSize, changeCount = 900_000, 100
+	for name, runChange := range map[string]func(owner, reader *sqltest.Connection, url string, index int){
+		"cached plans": func(owner, reader *sqltest.Connection, _ string, index int) {
+			owner.Run(fmt.Sprintf("COMMENT ON TABLE note IS '%d'", index))
+			for range 3 {
+				reader.Run("SELECT count(*) FROM item a JOIN item b USING (n) WHERE a.id > 0")
+				reader.Run("SELECT count(*) FROM note")
+			}
+		},
+		"idle sessions": func(owner, _ *sqltest.Connection, url string, index int) {
+			owner.Run(fmt.Sprintf("COMMENT ON TABLE note IS '%d'", index))
+			sqltest.Connect(t, url).Run("SELECT count(*) FROM item")
+		},
+		"rolled back changes": func(_, reader *sqltest.Connection, _ string, index int) {
+			reader.Run(fmt.Sprintf("BEGIN; COMMENT ON TABLE item IS '%d%s'", index, strings.Repeat("x", commentSize)))
+			for range 2 {
+				reader.Run("SELECT count(*) FROM item")
+				reader.Run("SELECT count(*) FROM note")
+			}
+			reader.Run("ROLLBACK")
+		},
+	} {
+		node := sqltest.StartNode(t)
+		owner := sqltest.Connect(t, node.CreateDatabase("shop"))
+		owner.Run("CREATE TABLE note (); CREATE TABLE item (id int PRIMARY KEY, n int); CREATE INDEX ON item (n); INSERT INTO item SELECT n, n FROM generate_series(1, 500) n")
+		owner.Run("COMMENT ON TABLE item IS '" + strings.Repeat("x", commentSize) + "'")
+		url := sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{MemoryLimit: 256 << 20}, pgwire.Options{}).GetURL("shop")
+		reader, startSize := sqltest.Connect(t, url), getLiveHeapSize()
+		for index := range changeCount {
+			runChange(owner, reader, url, index)
+		}
+		// An evicted plan lives until later collections have emptied its pool of cursors.
+		assert.Eventually(t, func() bool { return getLiveHeapSize()-startSize < commentSize*changeCount/4 }, 20*time.Second, 10*time.Millisecond, name)
 	}
 }

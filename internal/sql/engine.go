@@ -113,7 +113,7 @@ func NewEngine(options Options) *Engine {
 		compilerCaches: compiler.NewCaches(options.getCacheSize()/2, metrics.parseCount, metrics.planCount),
 	}
 	memory.SetReclaimer((&memoryReclaimer{engine: engine, node: memory}).startReclaiming)
-	engine.tenants.newBatchMeter = engine.newBatchMeter
+	engine.tenants.newBatchMeter, engine.tenants.evictPlans = engine.newBatchMeter, engine.compilerCaches.EvictPlans
 	if options.Peers != nil {
 		options.Peers.Handle(rpc.MethodForward, engine.handleForwardedStatement)
 		options.Peers.Handle(rpc.MethodSessions, engine.handleSessionRequest)

@@ -145,6 +145,9 @@ func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot,
 	if err == nil {
 		initial, err = s.makeLoginSettings(snapshot.Catalog, role)
 	}
+	if err == nil {
+		err = s.reserveLoginSettings(initial)
+	}
 	if err == nil && !options.IsSingleRequest {
 		s.delayThrottledLogin()
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/activity"
+	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/transaction"
 )
 
@@ -22,11 +23,28 @@ func (s *Session) chargeIdleMemory() {
 	s.executor.Compiler.ReleaseLargeEntries()
 	s.runner.ReleaseCatalog()
 	s.environment.ReleaseDomainChecks(transaction.FreeStateSize)
-	size := int64(max(0, s.runner.Session.GetStateSize()+s.executor.Portals.GetUnnamedPortalSize()-transaction.FreeStateSize))
+	stateSize := s.runner.Session.GetStateSize()
+	if reset := s.executor.GetResetSettings(); reset != s.runner.Session.GetSettings() {
+		stateSize += max(0, reset.GetMemorySize()-transaction.FreeStateSize)
+	}
+	size := int64(max(0, stateSize+s.executor.Portals.GetUnnamedPortalSize()-transaction.FreeStateSize))
 	if size != s.idleSize {
 		s.GetMemoryAccount().ReserveAllocated(size - s.idleSize)
 		s.idleSize = size
 	}
+}
+
+// reserveLoginSettings makes the first charge of chargeIdleMemory one that can fail.
+func (s *Session) reserveLoginSettings(initial *settings.Values) error {
+	size := int64(initial.GetMemorySize() - transaction.FreeStateSize)
+	if size <= 0 {
+		return nil
+	}
+	err := s.GetMemoryAccount().Reserve(size)
+	if err == nil {
+		s.idleSize = size
+	}
+	return err
 }
 
 // memoryReclaimer takes memory from the tenant that holds the most, while smaller ones overdraw the node's account.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/assert"
@@ -166,4 +167,19 @@ func TestSessionThatReleasedItsCatalogSeesTheLatest(t *testing.T) {
 	require.Equal(t, "calm", idle.Run("FETCH 1 FROM c"))
 	require.Equal(t, "7", idle.Run("SELECT id FROM item"))
 	require.Equal(t, "shop", idle.Run("SELECT current_schema()"))
+}
+
+func TestDefaultSettingsAreChargedAtLogin(t *testing.T) {
+	for _, text := range []string{"SELECT", "SET app.state = ''"} {
+		url := startNode(t, sql.Options{MemoryLimit: smallNodeLimit}).CreateDatabase("shop")
+		sqltest.Connect(t, url).Run("ALTER DATABASE shop SET app.state = '" + strings.Repeat("x", 250_000) + "'")
+		requireMemoryRefusal(t, 60, func(int) string {
+			connection, err := pgconn.Connect(t.Context(), url)
+			if err == nil {
+				t.Cleanup(func() { _ = connection.Close(context.Background()) })
+				err = connection.Exec(t.Context(), text).Close()
+			}
+			return sqltest.GetCode(err)
+		})
+	}
 }

@@ -1,9 +1,12 @@
 package sql_test
 
 import (
+	"fmt"
 	"runtime"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/sql"
@@ -104,4 +107,26 @@ func TestOpenCursorIsChargedForItsParameters(t *testing.T) {
 		connection.Run("SELECT open_titles(10)")
 	}
 	requireMemoryRefusal(t, 40, func(int) string { return connection.TryRun("SELECT open_titles(500000)") })
+}
+
+func TestVariableDoesNotRetainTheSourceOfItsValue(t *testing.T) {
+	const sourceSize, count = 4 << 20, 60
+	url := startNode(t, sql.Options{}).CreateDatabase("shop")
+	observer := sqltest.Connect(t, url)
+	for _, statement := range []string{
+		"titles := titles || split_part(n || ' ' || repeat('x', 4 << 20), ' ', 1)",
+		"titles[n] := (string_to_array(n || ' ' || repeat('x', 4 << 20), ' '))[1]",
+		"title := (string_to_array(n || ' ' || repeat('x', 4 << 20), ' '))[1]; titles := titles || title",
+	} {
+		connection, startSize := sqltest.Connect(t, url), getLiveHeapSize()
+		observer.Run("SELECT pg_advisory_lock(1)")
+		result := connection.Exec(t.Context(), fmt.Sprintf(`DO $$ DECLARE title text; titles text[]; BEGIN
+			FOR n IN 1..%d LOOP %s; END LOOP; PERFORM pg_advisory_lock(2); PERFORM pg_advisory_xact_lock(1); PERFORM titles, pg_advisory_unlock(2); END $$`, count, statement))
+		require.Eventually(t, func() bool {
+			return observer.Run("SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND objid = 2") == "1"
+		}, time.Minute, 10*time.Millisecond)
+		assert.Less(t, getLiveHeapSize()-startSize, sourceSize*count/2, statement)
+		observer.Run("SELECT pg_advisory_unlock(1)")
+		require.NoError(t, result.Close())
+	}
 }

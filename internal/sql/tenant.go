@@ -64,6 +64,7 @@ type tenantRegistry struct {
 	hotRows  hotrow.Node
 	// newBatchMeter returns the meter of a batch of updates of a hot row.
 	newBatchMeter func(*tenantState) *admission.Meter
+	evictPlans    func(*compiler.Quotas)
 
 	mutex  sync.Mutex
 	active map[string]*tenantState
@@ -73,17 +74,32 @@ type tenantRegistry struct {
 }
 
 func newTenantRegistry(options Options, memory *admission.MemoryAccount, metrics *metrics) *tenantRegistry {
-	return &tenantRegistry{
+	r := &tenantRegistry{
 		options: options, memory: memory, metrics: metrics, catalogs: cache.NewShared[*catalog.Catalog](options.getCacheSize() / 3),
 		hotRows: hotrow.Node{
 			Peers: options.Peers, Address: options.NodeAddress, BatchedCount: metrics.batchedCount, ForwardedCount: metrics.forwardedCount,
 		},
 		active: map[string]*tenantState{},
-		idle: otter.Must(&otter.Options[string, *tenantState]{
-			MaximumWeight:    uint64(options.getCacheSize() / 6),
-			Weigher:          func(_ string, state *tenantState) uint32 { return uint32(state.getMemorySize()) },
-			ExpiryCalculator: otter.ExpiryWriting[string, *tenantState](idleTenantTimeout),
-		}),
+	}
+	r.idle = otter.Must(&otter.Options[string, *tenantState]{
+		MaximumWeight:    uint64(options.getCacheSize() / 6),
+		Weigher:          func(_ string, state *tenantState) uint32 { return uint32(state.getMemorySize()) },
+		ExpiryCalculator: otter.ExpiryWriting[string, *tenantState](idleTenantTimeout),
+		OnAtomicDeletion: func(event otter.DeletionEvent[string, *tenantState]) {
+			if event.WasEvicted() {
+				go r.handleIdleEviction(event.Value) // The caller may hold r.mutex.
+			}
+		},
+	})
+	return r
+}
+
+// handleIdleEviction evicts the plans of a state that the registry no longer has, because they retain its catalogs.
+func (r *tenantRegistry) handleIdleEviction(state *tenantState) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if state.sessionCount+state.forwardedCount == 0 && r.findLocked(state.userName) != state {
+		r.evictPlans(&state.quotas)
 	}
 }
 
@@ -211,11 +227,15 @@ func (r *tenantRegistry) deactivateIfUnusedLocked(state *tenantState) {
 			state.Schemas.Clear()
 		}
 		state.hasBeenIdle = true
-		r.idle.Set(state.userName, state)
+		if previous, isNew := r.idle.Set(state.userName, state); !isNew && previous != state {
+			r.evictPlans(&previous.quotas)
+		}
+	} else {
+		r.evictPlans(&state.quotas)
 	}
 }
 
 func (t *tenantState) getMemorySize() int {
 	const fixedSize = 1 << 10
-	return fixedSize + t.usage.getMemorySize() + t.quotas.GetMemorySize() + t.Schemas.GetMemorySize() + t.Statistics.GetMemorySize()
+	return fixedSize + t.usage.getMemorySize() + t.quotas.GetMemorySize() + max(t.Schemas.GetMemorySize(), t.quotas.GetCatalogSize()) + t.Statistics.GetMemorySize()
 }

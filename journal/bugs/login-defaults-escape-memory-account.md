@@ -1,12 +1,13 @@
-# Login defaults escape the memory account
+# Login defaults escaped the memory account
 
 **Found by** an independent tester (a model).
 
-**How it shows.** The default settings of idle sessions exceed their databases' memory limits, and take a query node past its `--memory`.
+**How it showed.** The default settings of idle sessions exceeded their databases' memory limits, and took a query node past its `--memory`.
 
-**Cause,** as read in the code. `Session.makeLoginSettings` (`internal/sql/login_role.go`) clones the defaults for each login, and only a SET is checked against the account
-(`SessionState.checkStateGrowth`). `Session.chargeIdleMemory` (`internal/sql/memory.go`) then charges them with `ReserveAllocated`, which cannot fail and starts no reclaiming.
+**Cause.** Each login copies the defaults, and their charge could not fail. The copy that `RESET` restores had no charge once the session changed a setting.
 
-**Open.** No fix has been tried.
+**Fix.** A login reserves its settings beyond 32 KiB, and an idle session is also charged for that copy.
 
-**Test.** The expected failure test/bugs/containment/login_defaults_escape_memory_account.
+**Cost.** A login with such defaults gets `53200` if its database's memory is full.
+
+**Tests.** `TestDefaultSettingsAreChargedAtLogin`, "retained default settings" in test/containment, and containment/login_defaults_escape_memory_account.

@@ -99,6 +99,17 @@ func (ctx *Context) stepArguments(fixedStepCount, size int) error {
 	return ctx.Meter.StepValue(fixedStepCount+size/bytesPerStep, size)
 }
 
+// minDetachedSourceSize is the size of the arguments from which a much smaller result is copied.
+const minDetachedSourceSize = 16 << 10
+
+// detachResult copies a result that may be a small part of a large argument, because whoever keeps it is charged only its own size.
+func detachResult(result datum, argumentSize int) datum {
+	if argumentSize >= minDetachedSourceSize && result.GetShallowSize() < argumentSize/2 && result.GetMemorySize() < argumentSize/2 {
+		return result.Clone()
+	}
+	return result
+}
+
 // meterArguments steps the meter in proportion to the arguments, so that large values reach its checks sooner.
 func (m *Implementation) meterArguments(result *sqlType, extraStepCount int) {
 	fixedStepCount := stepsPerCall + extraStepCount
@@ -107,29 +118,37 @@ func (m *Implementation) meterArguments(result *sqlType, extraStepCount int) {
 	}
 	if eval := m.Unary; eval != nil {
 		m.Unary = func(ctx *Context, a datum) (datum, error) {
-			if err := ctx.stepArguments(fixedStepCount, a.GetShallowSize()); err != nil {
+			size := a.GetShallowSize()
+			if err := ctx.stepArguments(fixedStepCount, size); err != nil {
 				return types.Null, err
 			}
-			return eval(ctx, a)
+			result, err := eval(ctx, a)
+			return detachResult(result, size), err
 		}
 	}
 	if eval := m.Binary; eval != nil {
 		m.Binary = func(ctx *Context, a, b datum) (datum, error) {
-			if err := ctx.stepArguments(fixedStepCount, a.GetShallowSize()+b.GetShallowSize()); err != nil {
+			size := a.GetShallowSize() + b.GetShallowSize()
+			if err := ctx.stepArguments(fixedStepCount, size); err != nil {
 				return types.Null, err
 			}
-			return eval(ctx, a, b)
+			result, err := eval(ctx, a, b)
+			return detachResult(result, size), err
 		}
 	}
 	if eval := m.Eval; eval != nil {
 		m.Eval = func(ctx *Context, args []datum) (datum, error) {
 			ctx.Meter.CountSteps(fixedStepCount)
+			totalSize := 0
 			for _, argument := range args {
-				if err := ctx.stepArguments(0, argument.GetShallowSize()); err != nil {
+				size := argument.GetShallowSize()
+				if err := ctx.stepArguments(0, size); err != nil {
 					return types.Null, err
 				}
+				totalSize += size
 			}
-			return eval(ctx, args)
+			result, err := eval(ctx, args)
+			return detachResult(result, totalSize), err
 		}
 	}
 }

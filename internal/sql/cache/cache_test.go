@@ -44,3 +44,23 @@ func TestEmptyCacheAdmitsLargeValueOnlyWhenItRepeats(t *testing.T) {
 		require.Equal(t, expected, found)
 	}
 }
+
+func TestValuesOfOldDependenciesAreEvicted(t *testing.T) {
+	const cacheSize, latestKey = 64 << 20, 1
+	shared, quota := NewShared[int](cacheSize), new(Quota)
+	listCachedKeys := func() (keys []uint64) {
+		for key := range uint64(6) {
+			if _, found := shared.Get(key); found {
+				keys = append(keys, key)
+			}
+		}
+		return keys
+	}
+	for key := uint64(latestKey); key < 6; key++ {
+		shared.PutDependent(quota, key, 0, 1, Dependencies{Retained: [2]Dependency{{Key: key, Size: shared.getMaxEntrySize() / 2}}, ExemptKey: latestKey})
+	}
+	require.Equal(t, []uint64{latestKey, 3, 4, 5}, listCachedKeys())
+	require.Equal(t, 2*shared.getMaxEntrySize(), quota.GetDependencySize())
+	shared.EvictAll(quota)
+	require.Empty(t, listCachedKeys())
+}

@@ -119,7 +119,8 @@ func NewExecutor(config Config) *Executor {
 		Settings: config.Settings, Schema: config.Schema, IsReadOnly: config.IsReadOnly,
 		SessionID: uint64(config.Connection.GetBackendPID()), Terminate: e.terminate,
 	})
-	e.Compiler = compiler.New(config.Caches, config.Quotas, environment, config.Connection.CheckBudget)
+	e.Compiler = compiler.New(config.Caches, config.Quotas, environment, &e.Runner.Session, config.Connection.CheckBudget)
+	environment.Variants = e.Compiler
 	return e
 }
 

@@ -223,3 +223,6 @@ func (e *Executor) startShow(p *portal.Portal, name string) error {
 	}
 	return nil
 }
+
+// GetResetSettings returns what RESET restores.
+func (e *Executor) GetResetSettings() *settings.Values { return e.resetSettings }

@@ -5,6 +5,7 @@ import (
 	"hash/maphash"
 	"sync/atomic"
 	"unsafe"
+	"weak"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -14,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/pgcatalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/plpgsql"
+	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -71,6 +73,9 @@ func (g Signature) ResolveTypes(schema *catalog.Catalog) ([]*types.Type, error) 
 	return resolved, nil
 }
 
+// minEditSize is the least memory that an edited catalog counts for, which bounds the number of dependencies.
+const minEditSize = 4 << 10
+
 // planKey holds, with the search path, every input of a plan, each in a field of its own. It names no tenant, so databases with
 // equal catalogs share their plans.
 type planKey struct {
@@ -90,6 +95,8 @@ type cachedPlan struct {
 	value      any
 	// size grows while a routine's statements are planned.
 	size atomic.Int64
+	// weakSelf is set if value refers to objects of a catalog that is too large for an idle session to retain.
+	weakSelf weak.Pointer[cachedPlan]
 }
 
 func (p *cachedPlan) hasInputs(key planKey, searchPath catalog.SearchPath) bool {
@@ -101,6 +108,9 @@ func (p *cachedPlan) hasInputs(key planKey, searchPath catalog.SearchPath) bool 
 func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cachedPlan) (any, int, error)) (any, error) {
 	key.catalogHash, key.access = c.environment.Catalog.GetHash(), c.environment.Access
 	searchPath := c.environment.SearchPath
+	if c.lastPlan == nil {
+		c.lastPlan = c.releasedPlan.Value()
+	}
 	if c.lastPlan.hasInputs(key, searchPath) {
 		return c.lastPlan.value, nil
 	}
@@ -125,15 +135,35 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cach
 		c.caches.planCount.Inc()
 		c.environment.Meter.ExpectColdCode()
 		cached = &cachedPlan{key: key, searchPath: searchPath, hash: hash}
+		if c.environment.Catalog.GetMemorySize() > schema.MaxUntrackedSize {
+			cached.weakSelf = weak.Make(cached)
+		}
 		value, size, err := build(cached)
 		if err != nil {
 			return nil, err
 		}
 		cached.value = value
-		c.caches.plans.Put(&c.quotas.plan, hash, cached, int(cached.size.Add(int64(keySize+size))))
+		c.caches.plans.PutDependent(&c.quotas.plan, hash, cached, int(cached.size.Add(int64(keySize+size))), c.getDependencies())
 	}
 	c.lastPlan = cached
 	return cached.value, nil
+}
+
+// getDependencies returns the catalogs whose objects a new plan may refer to.
+func (c *Compiler) getDependencies() (dependencies cache.Dependencies) {
+	// Equal catalogs that were decoded separately share no memory. The hash distinguishes a reused address.
+	makeKey := func(committed *catalog.Catalog) uint64 {
+		return maphash.Comparable(cache.Seed, committed) ^ maphash.Comparable(cache.Seed, committed.GetHash())
+	}
+	base, latest := c.catalogs.GetCommittedCatalogs()
+	dependencies.Retained[0] = cache.Dependency{Key: makeKey(base), Size: base.GetMemorySize()}
+	if edited := c.environment.Catalog; edited != base {
+		dependencies.Retained[1] = cache.Dependency{Key: maphash.Comparable(cache.Seed, edited.GetHash()), Size: max(minEditSize, edited.GetUnsharedSize(base))}
+	}
+	if latest != nil {
+		dependencies.ExemptKey = makeKey(latest)
+	}
+	return dependencies
 }
 
 // GetPlan returns the compiled form of node, which is source's own node or the query that it wraps.

@@ -40,6 +40,8 @@ type Environment struct {
 	// Statistics, if set, chooses plans by probes, which read in a transaction of BeginProbe.
 	Statistics *Statistics
 	BeginProbe func() kv.Txn
+	// Variants is required with Statistics.
+	Variants VariantCache
 	// SettingsVersion grows with each change of a run-time parameter.
 	SettingsVersion uint64
 	// IsChangingSchema is set while DDL runs, and Catalog is then that statement's unfinished catalog.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/maypok86/otter/v2"
-
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -24,21 +22,19 @@ const (
 	maxProbeRoundCount = 12
 	// probeShareDivisor divides the estimated cost of the best plan so far into what a further round may cost.
 	probeShareDivisor = 4
-	variantCacheSize  = 64 << 20
 )
 
 var choiceSeed = maphash.MakeSeed()
 
-// variantKey identifies the plan of a statement for some measurements.
-type variantKey struct{ statementID, measurementsHash uint64 }
+// VariantKey identifies the plan of a statement for some measurements.
+type VariantKey struct{ statementID, measurementsHash uint64 }
 
-// variants is shared by all tenants, as the statements are. A measurement is a rounded count, and no value of a tenant.
-var variants = otter.Must(&otter.Options[variantKey, *Statement]{
-	MaximumWeight: variantCacheSize,
-	Weigher: func(_ variantKey, variant *Statement) uint32 {
-		return uint32(min(variant.GetMemorySize(), variantCacheSize))
-	},
-})
+// VariantCache holds the plans that measurements have selected.
+type VariantCache interface {
+	// GetVariant returns nil if the cache lacks key.
+	GetVariant(key VariantKey) *Statement
+	PutVariant(key VariantKey, variant *Statement)
+}
 
 // decision is the outcome of probing. It is immutable.
 type decision struct {
@@ -64,8 +60,8 @@ func (s *Statement) getVariant(environment *Environment, d *decision) (*Statemen
 	if d == nil || d.measurements == nil {
 		return s, nil
 	}
-	key := variantKey{s.id, d.hash}
-	if variant, isCached := variants.GetIfPresent(key); isCached {
+	key := VariantKey{s.id, d.hash}
+	if variant := environment.Variants.GetVariant(key); variant != nil {
 		return variant, nil
 	}
 	planned, err := planner.Recompile(s.Statement, environment.Catalog, environment.Meter, d.measurements)
@@ -73,7 +69,7 @@ func (s *Statement) getVariant(environment *Environment, d *decision) (*Statemen
 		return nil, err
 	}
 	variant := &Statement{Statement: planned}
-	variants.Set(key, variant)
+	environment.Variants.PutVariant(key, variant)
 	return variant, nil
 }
 

@@ -287,7 +287,14 @@ func (f *frame) initializeVariable(destination *target, expression *fragment) er
 	return f.assign(destination, value, valueType)
 }
 
+// maxCopiedValueSize bounds the values that an assignment copies.
+const maxCopiedValueSize = 16 << 10
+
 func (f *frame) assign(destination *target, value types.Datum, valueType *types.Type) error {
+	// The value may be a part of a large one, such as an element of its array, for which the variable is not charged.
+	if valueType.Length < 0 && valueType.Element == nil && valueType.Family != types.FamilyRecord && value.GetMemorySize() <= maxCopiedValueSize {
+		value = value.Clone()
+	}
 	slot := destination.slot
 	declared := f.variables[slot].declaredType
 	if len(destination.subscripts) > 0 && len(destination.fields) == 0 && !destination.isSlice && declared.Element != nil && declared.Domain == nil {

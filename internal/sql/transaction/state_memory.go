@@ -60,6 +60,14 @@ func (s *SessionState) holdSchemas() {
 	s.database.Schemas.Hold(&s.schemaHolder, [2]*schema.Snapshot{s.schema, s.temporaryBase})
 }
 
+// GetCommittedCatalogs implements compiler.CatalogSource.
+func (s *SessionState) GetCommittedCatalogs() (base, latest *catalog.Catalog) {
+	if snapshot := s.database.Schemas.GetLatest(); snapshot != nil {
+		latest = snapshot.Catalog
+	}
+	return s.schema.Catalog, latest
+}
+
 // releasedSchema stands for the schema of an idle session after ReleaseCatalog.
 var releasedSchema = &schema.Snapshot{Catalog: catalog.Empty}
 

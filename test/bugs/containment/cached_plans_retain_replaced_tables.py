@@ -1,13 +1,8 @@
-"""Cached plans keep the table definitions of replaced schemas, and take a query node past its --memory.
+"""A query node stays within --memory while it caches plans of a large schema that keeps changing (docs/architecture.md, Admission).
 
 A database has a schema of 5.4 MB, within the limit of 8 MiB: six tables with long comments. The app changes an unrelated table through
-one query node, and runs one join twice through the other. That node decodes the schema again after each change, and caches a plan that
-weighs a few kB but refers to the six decoded tables. After about 130 changes a 512 MiB node has passed 750 MiB. The memory stays after
-the database is deleted, and a neighbor then gets 53000. The control changes nothing between the joins.
-
-Promise: docs/architecture.md "Admission": the caches hold a sixth of --memory.
-Cause: plan.Statement.GetMemorySize (internal/sql/plan/statement.go) omits the catalog objects that a plan refers to, and
-Compiler.loadPlan (internal/sql/compiler/plan.go) keeps the plans of a replaced catalog until the quota evicts them.
+one query node, and runs one join twice through the other, which decodes the schema again after each change. A neighbor's statements
+succeed after the database's deletion. The control changes nothing between the joins.
 """
 import collections
 import time

@@ -1,13 +1,7 @@
-"""The default settings of idle sessions exceed their databases' memory limits, and take a query node past its --memory.
+"""The default settings of idle sessions keep a query node within its --memory (docs/sql.md, Limits).
 
 Three databases each have one default of 250 kB from ALTER DATABASE SET, within the limit of 256 KiB, and open 850 connections, within
-the limits on connections. Each session holds its own copy, so each database holds over 200 MB with a limit of 64 MiB, and a 512 MiB query node
-reaches 690 MiB. The control assigns the same value with SET, which is charged and refused with 53200. Any login or statement may be refused.
-
-Promise: docs/sql.md "Limits": an eighth of --memory for each database, and half for all, including what a session keeps.
-Cause: Session.makeLoginSettings (internal/sql/login_role.go) clones the defaults for each login, and only a SET is checked against the
-account (SessionState.checkStateGrowth). Session.chargeIdleMemory (internal/sql/memory.go) then charges them with ReserveAllocated,
-which cannot fail and starts no reclaiming.
+the limits on connections. The control assigns the same value with SET. Any login or statement may be refused.
 """
 import collections
 import resource
