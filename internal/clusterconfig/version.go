@@ -32,6 +32,8 @@ const (
 	LateRequestVersion Version = 6
 	// SpeculativeLockVersion adds message.Locker.IsSpeculative.
 	SpeculativeLockVersion Version = 6
+	// SizedDeletionVersion adds the size of the deleted value to a command's deletions.
+	SizedDeletionVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -308,6 +308,7 @@ func (a *attempt) selectIncarnation(incarnation kv.Version) {
 	a.reader.Reset(a.server.history, a.view, a.view.leader.getCache(), a.dataPrefix)
 	a.writer.Reset(a.dataPrefix)
 	a.writer.UsesCompactFormat = a.server.config.Settings.IsActive(clusterconfig.CompactChangeVersion)
+	a.writer.UsesSizedDeletions = a.server.config.Settings.IsActive(clusterconfig.SizedDeletionVersion)
 	a.reader.Pacer = a.pacer
 }
 

@@ -24,10 +24,16 @@ const (
 	maxPointDeletionCount = 512
 )
 
+// measuredKey is a key with the length of its value.
+type measuredKey struct {
+	key       []byte
+	valueSize int
+}
+
 // visitChunk measures spans from their start, until they leave the range or the chunk is full, and reports the progress
 // in the details. It calls visit with each measured part and its first keys, of which more than maxPointDeletionCount
 // mean that there may be further ones.
-func (a *attempt) visitChunk(spans []keys.Span, visit func(part keys.Span, firstKeys [][]byte)) error {
+func (a *attempt) visitChunk(spans []keys.Span, visit func(part keys.Span, firstKeys []measuredKey)) error {
 	if !a.bounds.Contains(spans[0].Start) {
 		return message.StatusWrongRange
 	}
@@ -40,11 +46,11 @@ func (a *attempt) visitChunk(spans []keys.Span, visit func(part keys.Span, first
 		if err := a.reader.CheckIntents(part); err != nil {
 			return err
 		}
-		var firstKeys [][]byte
+		var firstKeys []measuredKey
 		err := a.reader.Iterate(part, false, func(key []byte, record *mvcc.Record) (bool, error) {
 			details.Size += mvcc.GetSize(key, record.Value)
 			if visit != nil && len(firstKeys) <= maxPointDeletionCount {
-				firstKeys = append(firstKeys, bytes.Clone(key))
+				firstKeys = append(firstKeys, measuredKey{key: bytes.Clone(key), valueSize: len(record.Value)})
 			}
 			keyCount++
 			if a.reader.Cost > maxChunkCost {
@@ -84,13 +90,13 @@ func (a *attempt) reclaim(reclaim *message.Reclaim) error {
 	if err != nil {
 		return err
 	}
-	err = a.visitChunk(reclaim.Spans, func(part keys.Span, firstKeys [][]byte) {
+	err = a.visitChunk(reclaim.Spans, func(part keys.Span, firstKeys []measuredKey) {
 		if len(firstKeys) > maxPointDeletionCount {
 			a.writer.DeleteSpan(part)
 			return
 		}
-		for _, key := range firstKeys {
-			a.writer.SetRecord(key, new(mvcc.Record))
+		for _, measured := range firstKeys {
+			a.writer.DeleteRecord(measured.key, measured.valueSize)
 		}
 	})
 	if err != nil || a.getDetails().Size == 0 {

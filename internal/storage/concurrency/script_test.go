@@ -94,7 +94,7 @@ func newScript(t *testing.T) *script {
 	var err error
 	s.disk = vfs.NewMem()
 	s.engine, err = pebble.Open("", &pebble.Options{
-		FS: s.disk, Comparer: &comparer, DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger},
+		FS: s.disk, Comparer: &comparer, DisableWAL: true, Logger: quietLogger{pebble.DefaultLogger}, FormatMajorVersion: pebble.FormatTableFormatV6,
 		EventListener: &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}},
 	})
 	require.NoError(t, err)

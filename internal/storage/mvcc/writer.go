@@ -25,6 +25,8 @@ type Writer struct {
 	Cost admission.Cost
 	// UsesCompactFormat means that clusterconfig.CompactChangeVersion is active.
 	UsesCompactFormat bool
+	// UsesSizedDeletions means that clusterconfig.SizedDeletionVersion is active.
+	UsesSizedDeletions bool
 
 	dataPrefix []byte
 	// historyBatch follows batch, so that the memtable receives each space's keys as one ascending sequence.
@@ -78,6 +80,21 @@ func (w *Writer) SetRecord(key []byte, record *Record) {
 	w.Set(keys.DataSpace, w.dataPrefix, key, w.value)
 }
 
+// DeleteRecord removes the record of key without history. valueSize is the length of its Value, from which Pebble estimates the
+// space that a compaction frees.
+//
+// The stored size is larger. Pebble therefore turns the tombstone into an unsized one when it meets the record, and then assumes
+// the average size for older records of key in lower levels. After an exact size, it would assume none.
+func (w *Writer) DeleteRecord(key []byte, valueSize int) {
+	if !w.UsesSizedDeletions || valueSize == 0 {
+		w.Set(keys.DataSpace, w.dataPrefix, key, nil)
+		return
+	}
+	w.storedKey = append(keys.DataSpace.AppendKey(w.storedKey[:0], w.dataPrefix), key...)
+	w.Cost += admission.WrittenKeyCost
+	_ = w.batch.DeleteSized(w.storedKey, uint32(valueSize), nil)
+}
+
 // Commit replaces the record of key by value at version. An empty value deletes the key. It returns the new record's
 // Undo, which stays valid, or else moves the previous record to history.
 func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record) (undo []byte) {
@@ -88,7 +105,11 @@ func (w *Writer) Commit(key, value []byte, version kv.Version, previous *Record)
 		undo = appendUndo(w.undoSpace, value, version, previous, w.UsesCompactFormat)
 		w.undoSpace = undo[len(undo):]
 	}
-	w.SetRecord(key, &Record{Version: version, Value: value, Undo: undo})
+	if len(value) == 0 {
+		w.DeleteRecord(key, len(previous.Value))
+	} else {
+		w.SetRecord(key, &Record{Version: version, Value: value, Undo: undo})
+	}
 	if previous.Exists() && len(undo) == 0 {
 		w.addHistory(key, value, version, previous)
 	} else if len(value) >= minLargeValueSize {

@@ -67,7 +67,10 @@ func NewClusterWithClock(t testing.TB, source clock.Clock) *Cluster {
 
 // NewClusterWithConfig is NewCluster with the storage side's settings, apart from its engine and scheduler.
 func NewClusterWithConfig(t testing.TB, config concurrency.Config) *Cluster {
-	engine, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20})
+	engine, err := pebble.Open("", &pebble.Options{
+		FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+	})
 	require.NoError(t, err)
 	cluster := &Cluster{Engine: engine, t: t}
 	cluster.Client = cluster.NewClient(kvclient.Config{})

@@ -1,16 +1,12 @@
-"""Deleted large rows stay on disk if they are among many small rows.
+"""Deleted large rows leave the disk, also if they are among many small rows.
 
 One row in 31 has an attachment of 9 kB. The app deletes those rows, and the node then has only a neighbor's insert per second. After
-14 minutes the history has expired, but the table files of a database of 7 MiB still have 60 MiB. Takes 16 minutes.
+14 minutes the history has expired, and the table files must have at most a quarter of the deleted bytes. Takes 16 minutes.
 
 Promise: docs/budgets.md, Storage and Full disks: deleted rows leave the disk after about 12 minutes, so deleting data relieves a
 full disk, and docs/replication.md, Reclaiming space (a quiet node compacts the spans of which over an eighth is deleted).
 
-Cause (read, not traced): internal/storage/engine/reclaim.go, listPieces, takes Pebble's PointDeletionsBytesEstimate, which assumes the average size of the
-values below a deletion, because internal/storage/mvcc/writer.go writes Delete and not DeleteSized. One row in 31 is then below
-garbageDivisor, so findReclaimablePiece never selects the span.
-
-With CONTROL=1 the table has no small rows, and the attachments leave the disk.
+With CONTROL=1 the table has no small rows.
 """
 import contextlib
 import glob
