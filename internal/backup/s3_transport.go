@@ -17,6 +17,15 @@ import (
 // maxUnsentSize bounds the bytes that the kernel accepts ahead of the link, so that the reads of a request's body follow its progress.
 const maxUnsentSize = 128 << 10
 
+// The kernel, the link and its proxies are expected to buffer up to maxBufferedSize bytes of a body, for up to maxDrainDuration.
+const maxBufferedSize, maxDrainDuration = 1 << 20, 2 * time.Minute
+
+// estimateDrainDuration returns the time that the buffered bytes of a body need, whose first sentSize bytes have taken elapsed.
+// Their progress is invisible: the buffers take further bytes in bursts, and none after the last.
+func estimateDrainDuration(sentSize int64, elapsed time.Duration) time.Duration {
+	return min(maxDrainDuration, time.Duration(float64(elapsed)*maxBufferedSize/float64(max(maxBufferedSize, sentSize))))
+}
+
 func limitUnsentSize(dialer *net.Dialer) {
 	dialer.Control = func(_, _ string, connection syscall.RawConn) error {
 		return connection.Control(func(descriptor uintptr) {
@@ -26,7 +35,8 @@ func limitUnsentSize(dialer *net.Dialer) {
 	}
 }
 
-// progressClient fails an HTTP request that transfers nothing for timeout. The time between the reads of a response does not count.
+// progressClient fails an HTTP request that transfers nothing for timeout. The time between the reads of a response does not count,
+// nor does that of estimateDrainDuration.
 type progressClient struct {
 	aws.HTTPClient
 	timeout time.Duration
@@ -56,8 +66,9 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 	defer stallTimer.Load().Stop()
 	request = request.WithContext(ctx)
 	if request.Body != nil && request.Body != http.NoBody {
-		request.Body = requestBody{ReadCloser: request.Body, recordProgress: func() {
-			requestTimer.Reset(c.timeout)
+		startTime := time.Now()
+		request.Body = &requestBody{ReadCloser: request.Body, recordProgress: func(sentSize int64) {
+			requestTimer.Reset(c.timeout + estimateDrainDuration(sentSize, time.Since(startTime)))
 			progressTime.Store(new(time.Now()))
 			stallTimer.Load().Reset(suspectedStallTime)
 			c.record.recordProgress()
@@ -97,12 +108,15 @@ func explainFailure(ctx context.Context, err error) error {
 
 type requestBody struct {
 	io.ReadCloser
-	recordProgress func()
+	recordProgress func(sentSize int64)
+	sentSize       int64
 }
 
-func (b requestBody) Read(buffer []byte) (int, error) {
-	b.recordProgress()
-	return b.ReadCloser.Read(buffer)
+func (b *requestBody) Read(buffer []byte) (int, error) {
+	b.recordProgress(b.sentSize)
+	count, err := b.ReadCloser.Read(buffer)
+	b.sentSize += int64(count)
+	return count, err
 }
 
 type responseBody struct {
