@@ -48,7 +48,7 @@ Five of the six cases pass, and the last fails as before. bulk_updates_exceed_ba
 
 ## Cost
 
-The writers of a database now wait for the whole of a long validation, where they had the first 8.5 s free. It [usually precedes the version](bugs/two-phase-validation-blocks-writers.md) now. The first commit above 256 KiB on a node with an unmeasured link waits for its upload.
+The writers of a database now wait for the whole of a long validation, where they had the first 8.5 s free. From cluster version 6 it [precedes the version](bugs/two-phase-validation-blocks-writers.md). The first commit above 256 KiB on a node with an unmeasured link waits for its upload.
 A small commit in a small backlog reads no clock for the rule, and takes no lock beyond its database's.
 
 ## `restorable_through`

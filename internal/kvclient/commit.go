@@ -28,10 +28,11 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 	} else {
 		err = t.retryRouting(ctx, func() error {
 			version, err = t.commitWrites(ctx)
-			return err
+			return t.locks.convertValidationError(err)
 		})
 	}
 	if err != nil {
+		t.releaseValidationLocks()
 		return 0, err
 	}
 	t.database.ObserveVersion(version)

@@ -48,6 +48,8 @@ type lockState struct {
 	precedesRowLock bool
 	// hasImplicitRowLocks is set once a transaction that is not interactive has requested row locks, which held omits.
 	hasImplicitRowLocks bool
+	// hasValidationLocks is set from validateUnderLocks until the end of Commit.
+	hasValidationLocks bool
 	// hasQueryLock is set once the statement has called DescribeQuery.
 	hasQueryLock bool
 	// checksAccess is set once home has reported a lock that excludes readers.
@@ -194,7 +196,6 @@ func (t *txn) prepareLocks(ctx context.Context, isRequired bool) error {
 // recoverLocks requests all of the transaction's locks, and verifies that what they protect still holds.
 func (t *txn) recoverLocks(ctx context.Context, mode kv.LockMode) error {
 	l, locker := &t.locks, t.makeLocker(mode)
-	locker.IsSpeculative = l.policy == policyValidating
 	locker.SkipsAdmission, locker.Locks = true, t.appendReadLocks(slices.Concat(l.held.locks, l.deferred.locks), t.reads.checks)
 	var response message.Response
 	if err := t.call(ctx, t.database.prefix, &message.Request{Body: &message.Acquire{IsRecovery: true}, Locker: locker, Snapshot: t.snapshot}, &response); err != nil {
@@ -238,7 +239,7 @@ func (t *txn) makeLocker(mode kv.LockMode) *message.Locker {
 		Locks: slices.Clip(l.deferred.locks), ReleaseStart: l.releaseStart, ReleaseEnd: l.releaseEnd, LockOrigin: t.makeLockOrigin(),
 		LocksReads: t.LocksReads(), Class: l.class, Writes: l.statement.Writes || l.writeAttempt == writeRepeated || !t.locks.isInteractive() && !t.HasOnlyRead(),
 		IsOptional: !mode.LocksRows() && t.HasOnlyRead(),
-		IsNoWait:   mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(),
+		IsNoWait:   mode.IsNoWait(), SkipsAdmission: mode.IsNoWait() || !mode.IsValidated(), IsSpeculative: l.policy == policyValidating,
 		IsCommitting: t.locks.isInteractive() && t.costs.stage == admission.StageCommit, PrecedesRowLock: l.precedesRowLock, HasShownSequenceValue: t.sequences.hasShownValue,
 		IsReplayable: (l.statement.IsReplayable || !t.locks.isInteractive()) && !l.isStreaming(), ReplayCount: restartCount, SessionID: l.options.SessionID,
 	}

@@ -2,6 +2,7 @@ package kvclient
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -25,28 +26,43 @@ func (t *txn) needsLongValidation() bool {
 	return !t.isProtected() && len(t.reads.checks) > 0 && t.costs.storageCost > invariants.VaryValue("minLongValidationCost", minLongValidationCost, 0)
 }
 
-// validateUnderLocks locks and verifies the reads. The transaction stays unprotected if a block keeps an uncommitted write of
-// what it has read, because its commit may precede that block.
-func (t *txn) validateUnderLocks(ctx context.Context) error {
-	l, mode := &t.locks, kv.LockWait
-	l.apply(eventStartValidation)
-	if !l.needsReadLocks() {
-		l.abandonValidation()
+// validateUnderLocks locks and verifies the reads. It takes the write locks first, so that no unbounded wait follows while the read
+// locks hold back writers.
+func (c *twoPhaseCommit) validateUnderLocks(ctx context.Context) error {
+	l := &c.locks
+	if l.statement.IsReadOnly {
 		return nil
-	} else if l.timeout > 0 && l.timeout < minValidationLockTimeout {
-		mode = kv.LockNoWait
 	}
-	err := t.recoverLocks(ctx, mode)
+	l.hasValidationLocks = true
+	if _, err := c.acquire(ctx, &message.Acquire{}, slices.Concat(c.commitLocks, l.pending.locks), kv.LockWait); err != nil {
+		return err
+	}
+	if timeout := l.timeout; timeout > 0 {
+		l.timeout = max(timeout, minValidationLockTimeout)
+		defer func() { l.timeout = timeout }()
+	}
+	l.apply(eventStartValidation)
+	err := c.recoverLocks(ctx, kv.LockWait)
 	if err != nil {
 		l.abandonValidation()
 	}
-	if hasStatus(err, message.StatusLockUnavailable) {
-		return nil
-	} else if hasStatus(err, message.StatusConflict) {
-		// The next execution is optimistic, and must not make writers wait.
-		t.releaseStatementLocks()
+	return err
+}
+
+// convertValidationError restarts a transaction whose request with message.Locker.IsSpeculative has failed.
+func (l *lockState) convertValidationError(err error) error {
+	if l.hasValidationLocks && hasStatus(err, message.StatusLockUnavailable) {
+		return message.StatusConflict
 	}
 	return err
+}
+
+// releaseValidationLocks follows a failed commit. The next execution is optimistic, and must not make writers wait.
+func (t *txn) releaseValidationLocks() {
+	if t.locks.hasValidationLocks {
+		t.locks.hasValidationLocks = false
+		t.releaseStatementLocks()
+	}
 }
 
 // abandonValidation makes a transaction optimistic again, so that no later read waits for a lock.

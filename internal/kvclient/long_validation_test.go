@@ -1,6 +1,7 @@
 package kvclient_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,60 +58,119 @@ func TestLongValidationRunsOutsideTheCommit(t *testing.T) {
 	}
 }
 
+// longValidation is a transaction that has scanned the keys below longValidationRowCount for over a second, and written secondRangeKey.
+type longValidation struct {
+	txn   kv.Txn
+	other kv.Database
+}
+
+const longValidationRowCount = 5_000
+
+// prepareLongValidation calls intercept for the requests of the commit.
+func prepareLongValidation(t *testing.T, intercept func(longValidation, *message.Request) *message.Response) longValidation {
+	var prepared longValidation
+	var isPrepared atomic.Bool
+	cluster, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+		if !isPrepared.Load() {
+			return nil
+		}
+		return intercept(prepared, request)
+	})
+	cluster.SplitDatabase("test", makeKey(secondRangeKey))
+	other, _, _, err := cluster.OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	require.NoError(t, runImplicit(other, func(txn kv.Txn) error { return loadRows(txn, longValidationRowCount) }))
+	putKey(t, database, secondRangeKey, encodeNumber(1))
+	txn := beginTxn(database, false)
+	t.Cleanup(txn.Rollback)
+	for txn.GetStorageCost() <= admission.Cost(time.Second) {
+		_, err := scanAll(txn, kv.Read{Start: makeKey(0), End: makeKey(longValidationRowCount)}, kv.ReadOptions{})
+		require.NoError(t, err)
+	}
+	require.NoError(t, txn.Put(makeKey(secondRangeKey), encodeNumber(2)))
+	prepared = longValidation{txn: txn, other: other}
+	isPrepared.Store(true)
+	return prepared
+}
+
+func (v longValidation) putWithTimeout(key int, timeout time.Duration) error {
+	return runImplicit(v.other, func(txn kv.Txn) error {
+		txn.SetLockTimeout(timeout)
+		return txn.Put(makeKey(key), encodeNumber(2))
+	})
+}
+
+func (v longValidation) beginWritingBlock(t *testing.T, key int) kv.Txn {
+	block := beginTxn(v.other, true)
+	t.Cleanup(block.Rollback)
+	require.NoError(t, block.Put(makeKey(key), encodeNumber(2)))
+	require.NoError(t, block.Check(ctx))
+	return block
+}
+
 func TestLongValidationOfTwoPhaseCommitPrecedesItsVersion(t *testing.T) {
-	const rowCount = 5_000
 	for _, interference := range []string{"none", "committed write", "uncommitted write"} {
 		t.Run(interference, func(t *testing.T) {
-			var other kv.Database
 			var hasLongValidation bool
 			var readKeyError, unreadKeyError error
-			putWithTimeout := func(key int) error {
-				return runImplicit(other, func(txn kv.Txn) error {
-					txn.SetLockTimeout(time.Millisecond)
-					return txn.Put(makeKey(key), encodeNumber(2))
-				})
-			}
-			cluster, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+			var block kv.Txn
+			report := prepareLongValidation(t, func(report longValidation, request *message.Request) *message.Response {
 				if takeVersion, ok := request.Body.(*message.TakeVersion); ok {
 					hasLongValidation = takeVersion.HasLongValidation
-				} else if request.GetType() == message.TypeRegister && interference == "none" {
-					readKeyError, unreadKeyError = putWithTimeout(0), putWithTimeout(rowCount)
+				} else if request.GetType() == message.TypeRegister {
+					readKeyError, unreadKeyError = report.putWithTimeout(1, time.Millisecond), report.putWithTimeout(longValidationRowCount, time.Millisecond)
 				}
 				return nil
 			})
-			cluster.SplitDatabase("test", makeKey(secondRangeKey))
-			other, _, _, err := cluster.OpenDatabase(ctx, "test", 0)
-			require.NoError(t, err)
-			require.NoError(t, runImplicit(other, func(txn kv.Txn) error { return loadRows(txn, rowCount) }))
-			putKey(t, database, secondRangeKey, encodeNumber(1))
-			txn := beginTxn(database, false)
-			defer txn.Rollback()
-			for txn.GetStorageCost() <= admission.Cost(time.Second) {
-				_, err := scanAll(txn, kv.Read{Start: makeKey(0), End: makeKey(rowCount)}, kv.ReadOptions{})
-				require.NoError(t, err)
-			}
-			require.NoError(t, txn.Put(makeKey(secondRangeKey), encodeNumber(2)))
 			switch interference {
 			case "committed write":
-				require.NoError(t, putWithTimeout(0))
+				putKey(t, report.other, 0, encodeNumber(2))
 			case "uncommitted write":
-				block := beginTxn(other, true)
-				defer block.Rollback()
-				require.NoError(t, block.Put(makeKey(0), encodeNumber(2)))
-				require.NoError(t, block.Check(ctx))
+				block = report.beginWritingBlock(t, 0)
+				report.txn.SetLockTimeout(time.Millisecond)
 			}
-			_, err = txn.Commit(ctx)
+			version, err := report.txn.Commit(ctx)
 			if interference == "committed write" {
 				require.ErrorIs(t, err, kv.ErrConflict)
-				require.False(t, txn.LocksReads())
+				require.False(t, report.txn.LocksReads())
 				return
 			}
 			require.NoError(t, err)
-			require.Equal(t, interference == "uncommitted write", hasLongValidation)
-			if interference == "none" {
-				require.ErrorContains(t, readKeyError, "SQLSTATE 55P03")
-				require.NoError(t, unreadKeyError)
+			require.False(t, hasLongValidation)
+			require.ErrorContains(t, readKeyError, "SQLSTATE 55P03")
+			require.NoError(t, unreadKeyError)
+			if block != nil {
+				blockVersion, err := block.Commit(ctx)
+				require.NoError(t, err)
+				require.Greater(t, blockVersion, version)
 			}
 		})
+	}
+}
+
+func TestLongValidationWaitsForWriteLocksWithoutReadLocks(t *testing.T) {
+	report := prepareLongValidation(t, func(_ longValidation, request *message.Request) *message.Response {
+		if acquire, ok := request.Body.(*message.Acquire); ok {
+			require.False(t, acquire.IsRecovery, "the read locks precede the write locks")
+		}
+		return nil
+	})
+	report.beginWritingBlock(t, secondRangeKey)
+	report.txn.SetLockTimeout(time.Millisecond)
+	_, err := report.txn.Commit(ctx)
+	require.ErrorContains(t, err, "SQLSTATE 55P03")
+}
+
+func TestFailedCommitReleasesItsValidationLocks(t *testing.T) {
+	for status, expectedError := range map[message.Status]error{message.StatusSchemaChanged: kv.ErrSchemaChanged, message.StatusLockUnavailable: kv.ErrConflict} {
+		report := prepareLongValidation(t, func(_ longValidation, request *message.Request) *message.Response {
+			if request.GetType() == message.TypeRegister {
+				return &message.Response{Status: status}
+			}
+			return nil
+		})
+		_, err := report.txn.Commit(ctx)
+		require.ErrorIs(t, err, expectedError)
+		require.NoError(t, report.putWithTimeout(0, 4*time.Second))
 	}
 }

@@ -69,15 +69,16 @@ func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) 
 			return 0, err
 		}
 	}
-	if t.needsLongValidation() && t.database.client.config.Settings.IsActive(clusterconfig.SpeculativeLockVersion) {
-		if err := t.validateUnderLocks(ctx); err != nil {
-			return 0, err
-		}
-	}
-	commit := &twoPhaseCommit{txn: t, decision: message.Decide{Decision: decision}, hasLongValidation: t.needsLongValidation()}
+	commit := &twoPhaseCommit{txn: t, decision: message.Decide{Decision: decision}}
 	if err := commit.listWrittenSpans(); err != nil {
 		return 0, err
 	}
+	if t.needsLongValidation() && t.database.client.config.Settings.IsActive(clusterconfig.SpeculativeLockVersion) {
+		if err := commit.validateUnderLocks(ctx); err != nil {
+			return 0, err
+		}
+	}
+	commit.hasLongValidation = t.needsLongValidation()
 	var retry backoff
 	for range maxTwoPhaseAttemptCount {
 		err := commit.runAttempt(ctx)

@@ -276,7 +276,6 @@ func (t *txn) RestartStatement(ctx context.Context) error {
 		return kv.ErrConflict
 	}
 	t.discardWrites(t.statementStart)
-	t.locks.abandonValidation()
 	if t.locks.hasLostFreeze || t.conditions.isViolated {
 		return kv.ErrConflict
 	}

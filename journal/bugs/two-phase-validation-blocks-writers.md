@@ -7,19 +7,20 @@
 **Cause.** A two-phase commit took its version before it validated, which holds back the resolved version of the change log. The backup's rule then counts the backlog
 as unlimited ([cost](../backup-lag.md#cost)), and no commit of the database is exempt.
 
-**Fix.** A commit whose reads took over 1 s first locks and validates them (`internal/kvclient/long_validation.go`). It then has nothing to validate at its version.
+**Fix.** A commit whose reads took over 1 s takes its write locks, and then locks and validates its reads (`internal/kvclient/long_validation.go`). It then has nothing to validate at its version.
+From the request for the read locks on, home ends each of its waits after 1 s. It then reads past uncommitted writes, whose blocks wait for its end, as in the remedy of a deadlock. Behind any other lock, the statement restarts.
+Older nodes ignore `Locker.IsSpeculative`, so the fix needs cluster version 6.
 
-**Regression.** The request for those locks terminated a block that had idled for 30 s after a write. It is now marked as speculative, so home spares idle holders and ends the wait after 1 s.
-Older nodes ignore that field, so the fix needs cluster version 6.
+**Regressions,** from independent testers (models). The request for the read locks terminated a block that had idled for 30 s after a write, and still did beside older storage nodes.
+The read locks preceded the write locks, so a commit that waited for an idle block's key stopped the writers of its source table without a bound.
+A commit that failed after its validation, as after unrelated DDL, kept the read locks through the statement's next execution. Every failure now releases them.
 
-**Cost.** Two more round trips. A write that would have made such a commit fail now waits for it.
+**Failed attempts.** Waiting for a block's write lock fails the statement with `55P03` behind an idle block, where it can commit first. Validating at the version after 1 s kept the bug for that case.
+There, a statement of 2 s twice took over 150 s, once on 063643c6: two traces showed validations of 14 s that ended in an abort, presumably by a change of leadership.
 
-**Tests.** `TestLongValidationOfTwoPhaseCommitPrecedesItsVersion`, `TestSpeculativeRequestEndsAndSparesAnIdleHolder`, and test/bugs/backup/two_phase_validation_blocks_writers. The cluster simulation takes this path for every validation in a third of its seeds.
+**Cost.** Three more round trips. A write that would have made such a commit fail now waits for it, and so does the next lock of a block whose write it has passed.
+A statement runs again if another commit or a table lock keeps it from its read locks for 1 s.
 
-## Open
-
-If the read locks are not granted within 1 s, the commit validates at its version as before. That takes a block with an uncommitted write of a row that the statement has read. Waiting longer would fail the statement
-with `55P03` behind an idle block, where it can commit first. The Go test checks that it commits.
-
-A change of leadership aborts such a validation, and the next one repeats all reads. A statement of 2 s beside an idle block twice took over 150 s, once on 063643c6, although nothing that it had read changed.
-Two traces showed validations of 14 s that ended in an abort. That the validation's own load moves the leadership is presumed.
+**Tests.** `TestLongValidationOfTwoPhaseCommitPrecedesItsVersion`, `TestLongValidationWaitsForWriteLocksWithoutReadLocks`, `TestFailedCommitReleasesItsValidationLocks`, `TestSpeculativeRequestEndsAndSparesAnIdleHolder`,
+`TestSpeculativeRequestPassesNoPinnedHolder`, test/bugs/backup/two_phase_validation_blocks_writers, and in test/bugs/transactions waiting_commit_blocks_writers_of_its_source, restarted_report_keeps_validation_locks,
+long_validation_fails_beside_old_storage and validation_beside_idle_block_spares_writers. The cluster simulation takes this path for every validation in a third of its seeds.

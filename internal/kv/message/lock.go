@@ -148,8 +148,8 @@ type Locker struct {
 	SkipsAdmission bool
 	// IsNoWait fails the request with StatusLockUnavailable in place of a wait for another transaction's lock.
 	IsNoWait bool
-	// IsSpeculative is set if the transaction can commit without the requested locks. The request then fails with
-	// StatusLockUnavailable after about a second, and terminates no idle holder.
+	// IsSpeculative is set if the transaction only has to commit, and can restart instead. The request terminates no idle holder. After
+	// about a second, it reads past uncommitted writes, whose owners then wait for it, or else fails with StatusLockUnavailable.
 	IsSpeculative bool
 	// PrecedesRowLock is set if the statement locks the rows that the request reads.
 	PrecedesRowLock bool

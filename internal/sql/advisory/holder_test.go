@@ -69,6 +69,23 @@ func TestLeaseOfAFastClockEndsWithoutRenewals(t *testing.T) {
 	require.True(t, tryAcquireLater())
 }
 
+func TestSharedLeasesOfAFastClockEndTogether(t *testing.T) {
+	const leaseDuration = 10 * time.Millisecond
+	records := store{database: storagetest.NewDatabase(t)}
+	for index := range byte(3) {
+		sharedID := makeLockID(builtins.AdvisoryLock{Key: testLock.Key, IsShared: true})
+		isGranted, err := records.createRecord(t.Context(), sharedID, holderID{2, index}, time.Now().Add(time.Hour), leaseDuration)
+		require.NoError(t, err)
+		require.True(t, isGranted)
+	}
+	for _, isExpected := range []bool{false, true} {
+		isGranted, err := records.createRecord(t.Context(), makeLockID(testLock), holderID{1}, time.Now(), leaseDuration)
+		require.NoError(t, err)
+		require.Equal(t, isExpected, isGranted)
+		time.Sleep(2 * leaseDuration)
+	}
+}
+
 func TestRenewalExtendsLease(t *testing.T) {
 	holder := acquireTestLock(t, storagetest.NewDatabase(t))
 	holder.leaseDuration = 3 * time.Hour

@@ -123,7 +123,7 @@ func (s *store) createRecord(ctx context.Context, id lockID, holder holderID, no
 	}
 	span, key, startTime, isGranted := keys.MakePrefixSpan(conflictingPrefix), id.makeRecordKey(holder), time.Now(), false
 	err := s.runTransaction(ctx, admission.StageRunning, s.sessionMeter, func(txn kv.Txn) error {
-		isGranted = false
+		isGranted = true
 		reads := []kv.Read{{Start: span.Start, End: span.End}}
 		if id.IsShared {
 			reads = append(reads, kv.Read{Start: key}) // Put needs a read of a key that may exist.
@@ -140,7 +140,8 @@ func (s *store) createRecord(ctx context.Context, id lockID, holder holderID, no
 					return err
 				case bytes.HasSuffix(pair.Key, holder[:]):
 				case !expiry.Before(now) && !isUnrenewed(pair.Key, pair.Value, expiry.Sub(now) > leaseDuration, startTime, leaseDuration):
-					return nil
+					// The scan continues, so that isUnrenewed observes all records during the same lease.
+					isGranted = false
 				default:
 					if err := txn.Delete(pair.Key); err != nil {
 						return err
@@ -148,12 +149,15 @@ func (s *store) createRecord(ctx context.Context, id lockID, holder holderID, no
 				}
 			}
 			if !reads[0].Advance(results[0]) {
-				isGranted = true
-				return txn.Put(key, encodeExpiry(now.Add(time.Since(startTime)+leaseDuration)))
+				break
 			}
 		}
+		if !isGranted {
+			return nil
+		}
+		return txn.Put(key, encodeExpiry(now.Add(time.Since(startTime)+leaseDuration)))
 	})
-	return isGranted, err
+	return isGranted && err == nil, err
 }
 
 func (s *store) hasRecord(ctx context.Context, id lockID, holder holderID) (exists bool, err error) {

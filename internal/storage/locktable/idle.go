@@ -32,7 +32,7 @@ func (t *Table) Tick(now time.Duration) {
 		case waiter.expiresAt <= now:
 			t.end(waiter)
 		case waiter.locker.IsSpeculative && now-pending.since >= optionalWaitTimeout:
-			t.finishRequest(waiter, Unavailable)
+			t.endSpeculativeWait(waiter, now)
 		case waiter.locker.IsOptional && !pending.isAdmission() && now-pending.since >= t.getOptionalWaitTimeout(waiter, now) &&
 			!t.statistics.expectsWrite(waiter) && !t.hasExplicitBlocker(waiter):
 			t.decline(waiter)
@@ -44,6 +44,25 @@ func (t *Table) Tick(now time.Duration) {
 	t.resolveAllDeadlocks(now)
 	if invariants.Enabled {
 		t.checkInvariants()
+	}
+}
+
+// endSpeculativeWait orders the waiter before the transactions whose uncommitted writes it has read, as the remedy of a deadlock does.
+func (t *Table) endSpeculativeWait(waiter *Owner, now time.Duration) {
+	edges := t.listEdges(waiter)
+	if !slices.ContainsFunc(edges, func(wait edge) bool {
+		return wait.isFirm || wait.isHeld && (wait.holder.isPinned || wait.holder.locker.IsCommitting)
+	}) {
+		for _, wait := range edges {
+			if wait.isHeld {
+				wait.holder.yieldedTo = append(wait.holder.yieldedTo, waiter)
+			}
+		}
+		waiter.request.bypassesQueue = true
+		t.evaluate(waiter, false, now)
+	}
+	if waiter.request != nil {
+		t.finishRequest(waiter, Unavailable)
 	}
 }
 

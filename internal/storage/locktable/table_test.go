@@ -241,15 +241,29 @@ func TestWaitForAnEscalatedRowLockEndsOnlyIfThatIsUnused(t *testing.T) {
 }
 
 func TestSpeculativeRequestEndsAndSparesAnIdleHolder(t *testing.T) {
+	for mode, expectedOutcome := range map[message.LockMode]Outcome{message.ModeWrite: Granted, message.ModeCommit: Unavailable} {
+		f := newFixture(t)
+		idle, waiter := f.begin(), f.begin()
+		require.Equal(t, Granted, idle.acquire(makeLock(mode, 1)))
+		f.advance(TerminationTimeout)
+		waiter.locker.IsSpeculative = true
+		require.Equal(t, Waiting, waiter.acquire(tableRead))
+		f.advance(optionalWaitTimeout)
+		require.Equal(t, expectedOutcome, waiter.poll())
+		require.False(t, f.Find(idle.id).IsTerminated())
+		require.Equal(t, expectedOutcome == Unavailable, f.Find(idle.id).Pin())
+	}
+}
+
+func TestSpeculativeRequestPassesNoPinnedHolder(t *testing.T) {
 	f := newFixture(t)
-	idle, waiter := f.begin(), f.begin()
-	require.Equal(t, Granted, idle.acquire(makeLock(message.ModeWrite, 1)))
-	f.advance(TerminationTimeout)
+	holder, waiter := f.begin(), f.begin()
+	require.Equal(t, Granted, holder.acquire(makeLock(message.ModeWrite, 1)))
+	require.True(t, f.Find(holder.id).Pin())
 	waiter.locker.IsSpeculative = true
 	require.Equal(t, Waiting, waiter.acquire(tableRead))
 	f.advance(optionalWaitTimeout)
 	require.Equal(t, Unavailable, waiter.poll())
-	require.False(t, f.Find(idle.id).IsTerminated())
 }
 
 func TestWaitBehindASpanEndsOnlyForAnUnusedKey(t *testing.T) {
