@@ -2,12 +2,13 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** A lone transaction block gets `40P01` from a deadlock with an autocommit query, which the server could have executed again unnoticed.
+**How it showed.** A lone transaction block got `40P01` from a deadlock with an autocommit query, which the server could have executed again unnoticed.
 
-**Cause,** as read in the code. `internal/sql/transaction/locks.go` sets `Statement.IsVisible` only if a statement returns rows, although the client also sees the row count of an UPDATE,
-DELETE, MERGE or INSERT ... ON CONFLICT, and a replay must repeat it. In `edge.getHarm` in `internal/storage/locktable/deadlock.go` thus rates the block's replay as harmless as the restart
-of an implicit transaction, and `compareRemedies` picks the younger one, or the one with fewer restarts.
+**Cause.** A read counts as visible only if its statement returns rows, although the client also sees the row count of a write, which a replay must repeat. The lock table thus rated the block's replay
+as harmless as the restart of an implicit transaction, and picked the younger one, or the one with fewer restarts.
 
-**Open.** No fix has been tried.
+**Fix.** If an autocommit statement's write waits for a block's read lock, any other harmless remedy comes first. Marking every row count as visible was rejected, because that would also subject blocks of plain updates to admission.
 
-**Test.** The expected failure test/bugs/history/block_loses_deadlock_to_autocommit.
+**Cost.** Such a statement restarts more often. An update of 300 rows beside 8 clients' blocks finished 86 and 89 times in 12 s, against 88 and 82, without an error.
+
+**Tests.** `TestAutocommitStatementLosesToTheBlockWhoseReadItChanges` and test/bugs/history/block_loses_deadlock_to_autocommit.

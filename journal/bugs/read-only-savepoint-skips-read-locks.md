@@ -10,4 +10,4 @@
 
 **Cost.** Such a block delays writers, as others do.
 
-**Tests.** `TestReadInAReadOnlySavepointTakesLocks` and test/bugs/transactions/read_only_savepoint_skips_read_locks.
+**Tests.** `TestReadInAReadOnlySavepointTakesLocks`, test/bugs/transactions/read_only_savepoint_skips_read_locks and read_after_read_only_savepoint_gets_40001, in which another tester (a model) got that error at a query.

@@ -22,6 +22,8 @@ type edge struct {
 	isLikely bool
 	// isVisible is set if the holder's client has seen values that the waiter may change, or that a replay may renew.
 	isVisible bool
+	// mayChangeRowCount is set if an autocommit statement would change what a block has read. A replay must repeat the block's row counts.
+	mayChangeRowCount bool
 	// isRetained is set if lock.isRetained holds for a granted lock in the way, and the holder can still restart.
 	isRetained bool
 }
@@ -48,6 +50,8 @@ func (t *Table) listEdges(waiter *Owner) (edges []edge) {
 			found.isLikely = found.isLikely || found.isCertain || t.statistics.isConfirmed(requested) || t.statistics.isConfirmed(blocking)
 			found.isFirm = found.isFirm || !requested.canPass(blocking) || blocking.Mode == message.ModeExcludeAll && !waiter.locker.IsOptional
 			found.isVisible = found.isVisible || blocking.IsVisible && !blocking.Mode.IsWrite() || blocking.owner.locker.HasShownSequenceValue
+			found.mayChangeRowCount = found.mayChangeRowCount ||
+				waiter.locker.Class == 0 && blocking.owner.locker.Class != 0 && blocking.Mode.IsRead() && requested.Mode.IsWrite()
 		}
 	})
 	for _, reader := range waiter.yieldedTo {
@@ -230,14 +234,16 @@ func (e edge) getHarm() int {
 	case !e.isFirm:
 		return 2
 	case e.holder.locker.IsCommitting && e.isCertain:
-		return 7
-	case isReplayable && !e.isVisible:
+		return 8
+	case isReplayable && !e.isVisible && !e.mayChangeRowCount:
 		return 3
-	case !e.isCertain:
+	case isReplayable && !e.isVisible:
 		return 4
-	case isReplayable:
+	case !e.isCertain:
 		return 5
-	default:
+	case isReplayable:
 		return 6
+	default:
+		return 7
 	}
 }

@@ -62,3 +62,15 @@ func TestDeadlockedReaderPassesATableLockAndKeepsItsLocks(t *testing.T) {
 	reader.commit()
 	require.Equal(t, Granted, writer.poll())
 }
+
+func TestAutocommitStatementLosesToTheBlockWhoseReadItChanges(t *testing.T) {
+	for _, restartCount := range []int{0, 1} {
+		f := newFixture(t)
+		statement, block := f.begin(), f.beginBlock(7)
+		statement.locker.ReplayCount = restartCount
+		require.Equal(t, Granted, statement.acquire(makeLock(message.ModeRow, 2)))
+		require.Equal(t, Granted, block.acquire(makeLock(message.ModeShared, 1)))
+		require.Equal(t, Waiting, block.acquire(makeLock(message.ModeRow, 2)))
+		require.Equal(t, Deadlock, statement.acquire(makeLock(message.ModeCommit, 1)))
+	}
+}

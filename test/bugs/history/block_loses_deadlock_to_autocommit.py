@@ -1,16 +1,7 @@
-"""A lone transaction block gets 40P01 from a deadlock with an autocommit query, which the server could have executed again unnoticed.
+"""A deadlock of a lone transaction block with an autocommit query restarts the query, and both commit (docs/transactions.md, Deadlocks).
 
-An autocommit query updates a stock row, and later inserts a row into `audit`. Meanwhile the only block of the database runs
-`DELETE FROM audit`, which reports 0 rows, and then updates the same stock row. In PostgreSQL (READ COMMITTED) nothing deadlocks. Here the query's commit
-waits for the block's read lock. The block is chosen as the victim, its replay deletes 1 row, and it fails with 40P01.
-
-Promise: a statement fails only as the table of failures lists, and 40P01 needs that "two blocks each change what the other's client has
-seen" (docs/sql.md: Transactions). The victim is "preferably one whose client has seen neither the contested values nor a sequence value"
-(docs/transactions.md: Deadlocks).
-Cause: internal/sql/transaction/locks.go sets Statement.IsVisible only if a statement returns rows, although the client also sees the row count
-of an UPDATE, DELETE, MERGE or INSERT ... ON CONFLICT, and a replay must repeat it. In internal/storage/locktable/deadlock.go, edge.getHarm thus
-rates the block's replay as harmless as the restart of an implicit transaction, and compareRemedies picks the younger one, or the one with fewer restarts.
-CONTROL=1 adds RETURNING to the DELETE.
+The query updates a stock row, and later inserts a row into `audit`. Meanwhile the block runs `DELETE FROM audit`, which reports 0 rows, and then
+updates the same stock row. A replay of the block would delete 1 row. CONTROL=1 adds RETURNING to the DELETE.
 """
 import concurrent.futures
 import time
