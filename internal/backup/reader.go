@@ -6,11 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
@@ -24,23 +22,19 @@ const (
 	maxFlushPollDelay, flushTimeout = 20 * time.Millisecond, 5 * time.Minute
 	// pollsPerProbe is the period at which a flush checks that the store is reachable.
 	pollsPerProbe = 50
-	// maxReplayCount bounds the concurrent replays of a Reader, and so their memory and temporary files.
-	maxReplayCount = 16
 )
 
 var errIncompleteStore = errors.New("the backup store lacks an object")
 
 // Reader returns past states of the databases of a running cluster. It is safe for concurrent use.
 type Reader struct {
-	config      *Config
-	replaySlots *semaphore.Weighted
-	// replayCount is the number of acquired slots.
-	replayCount atomic.Int64
+	config  *Config
+	replays *replayLimiter
 }
 
 // NewReader makes no request.
 func NewReader(config Config) *Reader {
-	return &Reader{config: config.applyDefaults(), replaySlots: semaphore.NewWeighted(maxReplayCount)}
+	return &Reader{config: config.applyDefaults(), replays: newReplayLimiter()}
 }
 
 // ReadVersion returns a database's state at version, which is in the restore window or is that of a snapshot.
@@ -275,23 +269,20 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 		return nil, err
 	}
 	return func(yield func([]kv.Pair, error) bool) {
-		if err := r.replaySlots.Acquire(ctx, 1); err != nil {
+		err := r.replays.runReplay(ctx, database, chain, func(memorySize int) {
+			for pairs, err := range r.replayChainOrCopies(ctx, database, chain, target, memorySize) {
+				if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
+					err = fmt.Errorf("%w, as after \"backup set-store --abandon-former\": %w", kv.ErrHistoryMissing, err)
+				} else if err != nil {
+					err = fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
+				}
+				if !yield(pairs, err) {
+					return
+				}
+			}
+		})
+		if err != nil {
 			yield(nil, err)
-			return
-		}
-		defer r.replaySlots.Release(1)
-		// The Nth oldest replay has at most 1/N of maxReplayMemorySize, so all have less than 3.4 times that.
-		memorySize := maxReplayMemorySize / int(r.replayCount.Add(1))
-		defer r.replayCount.Add(-1)
-		for pairs, err := range r.replayChainOrCopies(ctx, database, chain, target, memorySize) {
-			if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
-				err = fmt.Errorf("%w, as after \"backup set-store --abandon-former\": %w", kv.ErrHistoryMissing, err)
-			} else if err != nil {
-				err = fmt.Errorf("%w: %w", kv.ErrHistoryUnavailable, err)
-			}
-			if !yield(pairs, err) {
-				return
-			}
 		}
 	}, nil
 }

@@ -61,6 +61,8 @@ type replay struct {
 	chain []message.Extent
 	// fetches has, for each small extent that has been requested, a function that waits for its bytes.
 	fetches []func() ([]byte, error)
+	// prefetchBudget is the number of bytes that may still be requested ahead.
+	prefetchBudget int64
 
 	writes recordstore.Store
 	// drops await the end of the catalog, which precedes every other key and is collected in catalogPairs meanwhile.
@@ -78,12 +80,12 @@ func (s *Store) replayChain(ctx context.Context, chain []message.Extent, target 
 	return s.replayChainWithMemoryLimit(ctx, chain, target, maxReplayMemorySize)
 }
 
-// replayChainWithMemoryLimit sorts the changes beyond memorySize in temporary files.
+// replayChainWithMemoryLimit sorts the changes beyond memorySize in temporary files. It prefetches up to a quarter of that.
 func (s *Store) replayChainWithMemoryLimit(ctx context.Context, chain []message.Extent, target position, memorySize int) kv.State {
 	return func(yield func([]kv.Pair, error) bool) {
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
-		r := &replay{store: s, chain: chain, yield: yield, writes: recordstore.Store{Meter: admission.NewUnlimitedMeter(), MaxMemorySize: invariants.VaryValue("maxReplayMemorySize", memorySize, 64<<10)}}
+		r := &replay{store: s, chain: chain, prefetchBudget: int64(memorySize / 4), yield: yield, writes: recordstore.Store{Meter: admission.NewUnlimitedMeter(), MaxMemorySize: invariants.VaryValue("maxReplayMemorySize", memorySize, 64<<10)}}
 		defer r.writes.Clear()
 		err := r.loadChanges(ctx, target)
 		if err == nil {
@@ -99,11 +101,12 @@ func (s *Store) replayChainWithMemoryLimit(ctx context.Context, chain []message.
 
 // visitExtent reads the extent at index in the chain.
 func (r *replay) visitExtent(ctx context.Context, index int, visit func(*message.Change) error) (err error) {
-	for len(r.fetches) < min(len(r.chain), index+prefetchCount) {
+	for len(r.fetches) < min(len(r.chain), index+prefetchCount) && (len(r.fetches) <= index || r.prefetchBudget > 0) {
 		var fetch func() ([]byte, error)
 		if extent := r.chain[len(r.fetches)]; extent.Size > 0 && extent.Size <= maxPrefetchSize {
 			fetch = idlesync.OnceValues(func() ([]byte, error) { return r.store.readRange(ctx, extent.Object, extent.Offset, extent.Size) })
 			go func() { _, _ = fetch() }()
+			r.prefetchBudget -= extent.Size
 		}
 		r.fetches = append(r.fetches, fetch)
 	}
@@ -116,7 +119,7 @@ func (r *replay) visitExtent(ctx context.Context, index int, visit func(*message
 	if extent.Size == 0 {
 		return nil
 	} else if fetch != nil {
-		r.fetches[index] = nil
+		r.fetches[index], r.prefetchBudget = nil, r.prefetchBudget+extent.Size
 		data, err := fetch()
 		if err != nil {
 			return err

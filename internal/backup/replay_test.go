@@ -2,8 +2,11 @@ package backup
 
 import (
 	"context"
+	"fmt"
 	"iter"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -35,7 +38,7 @@ func TestReaderBoundsItsConcurrentReplays(t *testing.T) {
 	replayed, err := database.reader.ReadVersion(t.Context(), database.name, database.id, state.version)
 	require.NoError(t, err)
 	var stopReplay func()
-	for range maxReplayCount {
+	for range maxDatabaseReplayCount {
 		next, stop := iter.Pull2(replayed)
 		defer stop()
 		_, err, _ := next()
@@ -52,6 +55,41 @@ func TestReaderBoundsItsConcurrentReplays(t *testing.T) {
 	}
 	stopReplay()
 	database.requireStates(state)
+}
+
+func TestReplaysWaitOnlyForTheirOwnDatabaseAndClass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		limiter := newReplayLimiter()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		var totalMemorySize atomic.Int64
+		// startReplays returns the number that are admitted. They run until ctx ends.
+		startReplays := func(name string, size int64, count int) int {
+			var admittedCount atomic.Int64
+			for range count {
+				go func() {
+					_ = limiter.runReplay(ctx, databaseKey{name: name}, []message.Extent{{Size: size}}, func(memorySize int) {
+						admittedCount.Add(1)
+						totalMemorySize.Add(int64(memorySize))
+						<-ctx.Done()
+					})
+				}()
+			}
+			synctest.Wait()
+			return int(admittedCount.Load())
+		}
+		for size, slotCount := range map[int64]int{maxSmallReplaySize: maxSmallReplayCount, maxSmallReplaySize + 1: maxLargeReplayCount} {
+			require.Equal(t, maxDatabaseReplayCount, startReplays(fmt.Sprint("template", size), size, 300))
+			for index := maxDatabaseReplayCount; index < slotCount; index++ {
+				require.Equal(t, 1, startReplays(fmt.Sprint("neighbor", size, index), size, 1))
+			}
+			require.Zero(t, startReplays(fmt.Sprint("last", size), size, 1))
+		}
+		require.Less(t, float64(totalMemorySize.Load()), 4.3*maxReplayMemorySize)
+		cancel()
+		synctest.Wait()
+		require.Empty(t, limiter.databases)
+	})
 }
 
 func TestChainEndsBeforeAnExtentThatALateClockHasDated(t *testing.T) {
