@@ -168,7 +168,7 @@ func (c *backupContent) findDatabases(source inventorySource, isSelected func(na
 		}
 		return database
 	}
-	var deletions []tombstone
+	deletions, pendingChanges := map[string][]tombstone{}, map[databaseKey]pendingChange{}
 	err := source(func(listed *inventory) {
 		for _, added := range listed.entries {
 			if added.IsImported() {
@@ -178,26 +178,33 @@ func (c *backupContent) findDatabases(source inventorySource, isSelected func(na
 				database.finder.addEntry(added, c.rollbackTimes)
 			}
 		}
-		for key, version := range listed.unsavedVersions {
+		for key, oldest := range listed.pendingChanges {
 			if database := getDatabase(key); database != nil {
-				database.lastVersion = max(database.lastVersion, version)
+				database.lastVersion, pendingChanges[key] = max(database.lastVersion, oldest.version), oldest
 			}
 		}
-		deletions = append(deletions, listed.deletions...)
+		for _, deletion := range listed.deletions {
+			deletion.clusterID = c.store.clusterID
+			deletions[deletion.database.name] = append(deletions[deletion.database.name], deletion)
+		}
 	})
 	maps.DeleteFunc(byKey, func(_ databaseKey, database *storedDatabase) bool { return database == nil })
 	if err == nil {
 		err = discardRolledBackExtents(source, byKey)
 	}
-	for _, deletion := range deletions {
-		if database := byKey[deletion.database]; database != nil {
-			deletion.clusterID = c.store.clusterID
-			database.deletions = append(database.deletions, deletion)
+	for _, deletionsOfName := range deletions {
+		for _, deletion := range deletionsOfName {
+			if database := byKey[deletion.database]; database != nil {
+				database.deletions = append(database.deletions, deletion)
+			}
 		}
 	}
 	group := &databaseGroup{databasesByName: make(map[string][]*storedDatabase, len(byKey)), source: source}
 	for key, database := range byKey {
 		database.recoveries = c.recoveries
+		if oldest, isPending := pendingChanges[key]; isPending && database.finder.minTime == 0 {
+			database.markUnsaved(oldest, c.rollbackTimes, deletions[key.name])
+		}
 		databases := group.databasesByName[key.name]
 		index := len(databases)
 		for index > 0 && database.precedes(databases[index-1]) {

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/backup/manifest"
+	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
@@ -334,6 +336,18 @@ func TestRestoreNamesADatabaseWhoseFirstImageIsOverdue(t *testing.T) {
 	source.timeOffset.Add(int64(2 * message.MaxUnlistedCreationAge))
 	uploader.maintenance.observeRound()
 	source.waitUntil("a restore names the clone", func(Statistics) bool { return restoreClone().Failures[clone.name] == errNeverUploaded.Error() })
+	content, err := source.config.Store.loadContent(t.Context(), nil, keys.DatabasesSpan)
+	require.NoError(t, err)
+	isAnnounced := false
+	require.NoError(t, content.visitManifest(t.Context(), keys.DatabasesSpan, func(slice *manifest.Slice, _ *inventory) error {
+		for _, encoded := range slice.Records {
+			record, err := message.DecodeManifestRecord(encoded.Key, encoded.Value)
+			require.NoError(t, err)
+			isAnnounced = isAnnounced || record.DatabaseID == clone.id && record.Kind == message.ManifestUpload && len(record.Extents) == 0
+		}
+		return nil
+	}))
+	require.True(t, isAnnounced, "a round writes the form that a binary of cluster version 5 ignores")
 
 	releaseLink()
 	clone.flushChanges()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/backup/manifest"
 	"github.com/baltra/baltradb/internal/keys"
-	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -37,8 +36,8 @@ type inventory struct {
 	// entries has the newest objects first, so a copy precedes its original, and a new base image the one that it replaces.
 	entries   []entry
 	deletions []tombstone
-	// unsavedVersions holds BackupState.PendingVersion for each database that a checkpoint lists without an extent.
-	unsavedVersions map[databaseKey]kv.Version
+	// pendingChanges has each database that a record lists without an extent.
+	pendingChanges map[databaseKey]pendingChange
 	// isKnownDamage holds what a verification has reported.
 	isKnownDamage map[objectUse]bool
 }
@@ -62,7 +61,7 @@ func (source inventorySource) visitEntries(visit func(entry)) error {
 
 // decodeInventory omits the entries of removed objects.
 func decodeInventory(slice *manifest.Slice) (*inventory, error) {
-	decoded := &inventory{entries: make([]entry, 0, len(slice.Records)), unsavedVersions: map[databaseKey]kv.Version{}, isKnownDamage: map[objectUse]bool{}}
+	decoded := &inventory{entries: make([]entry, 0, len(slice.Records)), pendingChanges: map[databaseKey]pendingChange{}, isKnownDamage: map[objectUse]bool{}}
 	isRemoved := map[objectUse]bool{}
 	for _, encoded := range slice.Records {
 		record, err := message.DecodeManifestRecord(encoded.Key, encoded.Value)
@@ -77,10 +76,12 @@ func decodeInventory(slice *manifest.Slice) (*inventory, error) {
 		}
 		switch record.Kind {
 		case message.ManifestUpload:
+			decoded.addPendingChange(database, record)
 			for _, extent := range record.Extents {
 				decoded.entries = append(decoded.entries, entry{database: database, header: record.Header, snapshotChanges: record.SnapshotChanges, storeID: record.StoreID, Extent: extent})
 			}
 		case message.ManifestCheckpoint:
+			decoded.addPendingChange(database, record)
 			decoded.addCheckpoint(database, record)
 		case message.ManifestDeletion:
 			decoded.deletions = append(decoded.deletions, tombstone{database: database, writeTime: time.UnixMicro(record.DeletionTime)})
@@ -105,9 +106,15 @@ func (i *inventory) sortEntries() {
 	})
 }
 
+// addPendingChange ignores a record with extents, and prefers one with a time.
+func (i *inventory) addPendingChange(database databaseKey, record message.ManifestRecord) {
+	if len(record.Extents) == 0 && record.PendingTime >= i.pendingChanges[database].time {
+		i.pendingChanges[database] = readPendingChange(record)
+	}
+}
+
 func (i *inventory) addCheckpoint(database databaseKey, record message.ManifestRecord) {
 	if len(record.Extents) == 0 {
-		i.unsavedVersions[database] = record.PendingVersion
 		return
 	}
 	origin := originLastChain

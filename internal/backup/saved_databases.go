@@ -141,7 +141,7 @@ func (s *Store) VisitSavedDatabases(ctx context.Context, hashKey []byte, span ke
 
 func (r *restoreRun) describeDatabase(database *storedDatabase, extents []message.Extent) *SavedDatabase {
 	saved := &SavedDatabase{Name: database.key.name, ID: database.key.id, store: r.Source}
-	if database.lastTime != 0 {
+	if database.lastTime != 0 && !database.isUnsaved {
 		saved.Version = database.lastVersion
 	}
 	if judged, _ := r.judgeDeletions(database); judged > verdictContested {

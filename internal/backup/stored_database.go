@@ -15,6 +15,9 @@ var errNeverUploaded = errors.New("the cluster had this database, but has not up
 // storedDatabase is what the backup says about one database.
 type storedDatabase struct {
 	key databaseKey
+	// isUnsaved is set if the manifest lists the database without any extent. startsWithCreation, lastVersion and lastTime are then those of
+	// its pendingChange.
+	isUnsaved, startsWithCreation bool
 	// lastVersion is the highest To, and lastImageVersion that of an entry with all snapshots.
 	lastVersion, lastImageVersion kv.Version
 	// checkpointVersion is the highest To in a checkpoint of the current store.
@@ -63,16 +66,21 @@ func (d *storedDatabase) addEntry(added entry) {
 	}
 }
 
-func (d *storedDatabase) existsAtTarget() bool { return d.hasImage || len(d.changes) > 0 }
+func (d *storedDatabase) existsAtTarget() bool {
+	return d.hasImage || len(d.changes) > 0 || d.isUnsaved && !d.isCreatedAfterTarget()
+}
 
 // isCreatedAfterTarget is false for a database that is older than its backup.
 func (d *storedDatabase) isCreatedAfterTarget() bool {
+	if d.isUnsaved {
+		return d.startsWithCreation && d.target.precedes(d.lastVersion, d.lastTime)
+	}
 	return !d.existsAtTarget() && d.next != nil && d.next.From == 0 && d.finder.lastStartTime == 0 && !d.isImported()
 }
 
 // findChain is buildChain, and also explains a database without extents.
 func (d *storedDatabase) findChain() ([]message.Extent, error) {
-	if d.settings.header == nil && d.lastTime == 0 {
+	if d.isUnsaved || d.settings.header == nil && d.lastTime == 0 {
 		return nil, errNeverUploaded
 	}
 	return d.buildChain()
@@ -98,9 +106,10 @@ func (d *storedDatabase) isImported() bool {
 	return header.GetCreationVersion() != cmp.Or(header.FirstIncarnation, header.Incarnation)
 }
 
-// predatesStore reports whether the database has only extents of former stores, from before the current one.
+// predatesStore reports whether the database has only extents of former stores, from before the current one. The record of an unsaved
+// database is in a log of the current store.
 func (d *storedDatabase) predatesStore() bool {
-	return !d.finder.storeChange.hasCurrentExtent && d.lastTime < d.finder.storeChange.identityTime
+	return !d.isUnsaved && !d.finder.storeChange.hasCurrentExtent && d.lastTime < d.finder.storeChange.identityTime
 }
 
 // precedes orders the databases of one name. Versions from before a rollback have no order with later ones.

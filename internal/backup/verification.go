@@ -232,6 +232,9 @@ func (v *verification) reportDatabase(database *storedDatabase, extents []messag
 	if database.isOnlyInFormerStore() || errors.Is(err, errNeverUploaded) {
 		// The uploader has this work already.
 		v.report.Failures[name] = errNeverUploaded.Error()
+		if database.mayBeLostUnsaved() {
+			v.report.Failures[name] += "; if `range recover` has reported it as lost, delete its name"
+		}
 		return
 	}
 	if index := slices.IndexFunc(chain, v.isExtentDamaged); index >= 0 {

@@ -14,7 +14,7 @@ That alone failed the case: the image started again after 928 s. A segment ended
 `segmentWriter` now writes in the background, and a segment ends after 2 minutes also while a write is blocked.
 
 **Sibling.** A restore omitted a database whose first image was not uploaded, and exited with 0, unless a checkpoint happened to list it. Each round now records the databases whose creation has been pending for 5 s, with
-the record that a checkpoint has for them, and checkpoints keep them. `backup restore` and `backup verify` name those as failed. A creation of the last 9 s can still be absent, like any commit of that time.
+a [record without extents](unsaved-database-has-no-position.md), and checkpoints keep them. `backup restore` and `backup verify` name those as failed. A creation of the last 9 s can still be absent, like any commit of that time.
 
 **Cost.** One read for each changed key ahead of the image, and temporary files for those values and the changes. `backup verify` exits with 1 while such an image is being uploaded.
 

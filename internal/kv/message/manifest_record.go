@@ -10,7 +10,8 @@ type ManifestRecordKind uint8
 
 // The kinds of manifest record. They are stored.
 const (
-	// ManifestUpload repeats an entry of an object's directory: one of Extents, Header, SnapshotChanges and StoreID.
+	// ManifestUpload repeats an entry of an object's directory: one of Extents, Header, SnapshotChanges and StoreID. Without Extents, it
+	// announces an overdue first image by PendingVersion and PendingTime. Binaries of cluster version 5 ignore that form.
 	ManifestUpload ManifestRecordKind = iota
 	// ManifestCheckpoint describes a live database. SnapshotChanges create all of its snapshots, and StoreID is BackupState.StoreID. Extents is
 	// the part of the index that holds the last chain, those of the snapshots, and everything before the restore window.
@@ -34,8 +35,9 @@ type ManifestRecord struct {
 	// Header is a result of AppendHeader, and SnapshotChanges are results of AppendSnapshotChange.
 	Header, SnapshotChanges []byte
 	StoreID                 uint64
-	// PendingVersion is that of BackupState.
+	// PendingVersion and PendingTime are those of BackupState. Binaries of cluster version 5 write no PendingTime.
 	PendingVersion kv.Version
+	PendingTime    int64
 	// DeletionTime is in Unix microseconds.
 	DeletionTime int64
 	Objects      []ObjectID
@@ -56,6 +58,7 @@ func (r *ManifestRecord) codeFields(c *coder) {
 		codeInteger(c, 2, &id.Nonce)
 		codeBool(c, 3, &id.IsArchive)
 	})
+	codeInteger(c, 10, &r.PendingTime)
 	c.endRecord()
 }
 

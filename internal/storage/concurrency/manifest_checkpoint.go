@@ -130,7 +130,10 @@ func (p *checkpointPage) addDatabase(prefix, storedHeader []byte) error {
 	}
 	record := message.ManifestRecord{
 		DatabasePrefix: prefix, Kind: message.ManifestCheckpoint, DatabaseID: header.GetCreationVersion(), Header: message.AppendHeader(nil, header),
-		StoreID: state.StoreID, PendingVersion: state.PendingVersion,
+		StoreID: state.StoreID, PendingVersion: state.PendingVersion, PendingTime: state.PendingTime,
+	}
+	if isCreationPending {
+		record.Kind = message.ManifestUpload
 	}
 	versions := []kv.Version{math.MaxInt64}
 	err = p.visitValues(keys.SnapshotSpace, makeHomeRecordSpan(prefix), false, func(value []byte) (bool, error) {
