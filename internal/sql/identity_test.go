@@ -28,6 +28,7 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 	owner := sqltest.Connect(t, ownerURL)
 	owner.Run(`CREATE TABLE audit (id int);
 		CREATE FUNCTION count_notes() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT count(*) FROM note); END';
+		CREATE FUNCTION get_tenant() RETURNS text LANGUAGE sql STABLE AS $$ SELECT current_setting('app.tenant', true) $$;
 		CREATE FUNCTION record_read(id int) RETURNS int LANGUAGE plpgsql AS $$
 			BEGIN IF current_setting('app.audit', true) = 'on' THEN INSERT INTO audit VALUES (id); END IF; RETURN id; END $$;
 		CREATE FUNCTION open_query(query text, fetches_first bool) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
@@ -45,6 +46,11 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 		{"SET ROLE member; SELECT open_query('SELECT count_notes()', true)", "FETCH RELATIVE 0 listed", "0A000"},
 		{"SET ROLE member; SELECT open_query('SELECT count_notes() FROM pg_class', true)", "FETCH listed", "0A000"},
 		{"SET ROLE member; SELECT open_query('INSERT INTO audit VALUES (1) RETURNING count_notes()', false)", "FETCH listed", "0A000"},
+		{"DECLARE listed SCROLL CURSOR FOR SELECT current_user, get_tenant(); SET ROLE member; MOVE listed; SET app.tenant = 2", "FETCH FIRST listed", "0A000"},
+		{"SET ROLE member; DECLARE listed SCROLL CURSOR FOR SELECT WHERE count_notes() = 2; SET search_path = public; MOVE listed; RESET ROLE",
+			"FETCH FIRST listed", "0A000"},
+		{"DECLARE listed NO SCROLL CURSOR WITH HOLD FOR SELECT count_notes(); MOVE ALL listed; SET ROLE member", "FETCH FIRST listed", "55000"},
+		{"DECLARE listed NO SCROLL CURSOR WITH HOLD FOR SELECT count_notes(); MOVE ALL listed; SET ROLE member", "FETCH RELATIVE 0 listed", ""},
 		{"SET ROLE member; SELECT open_query('SELECT relname FROM pg_class', false)", "FETCH listed", ""},
 	} {
 		session := sqltest.Connect(t, ownerURL)
@@ -69,6 +75,27 @@ func TestCursorComputesItsRowsAgainUnderAnotherIdentity(t *testing.T) {
 			session.Run("ROLLBACK")
 		}
 	}
+}
+
+func TestRoutineCursorRewindsUnderTheCurrentSetting(t *testing.T) {
+	session := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
+	session.Run(`CREATE FUNCTION open_query(query text) RETURNS void LANGUAGE plpgsql AS $$
+		DECLARE listed refcursor := 'listed'; BEGIN OPEN listed SCROLL FOR EXECUTE query; END $$`)
+	for _, query := range []string{"SELECT current_setting('app.tenant')", "SELECT n FROM generate_series(2, 3) n WHERE n::text = current_setting('app.tenant')",
+		"SELECT current_setting('app.tenant') FROM pg_namespace WHERE nspname = 'public'"} {
+		session.Run("BEGIN; SET LOCAL app.tenant = 1; SELECT open_query($$" + query + "$$); MOVE ALL listed; SET LOCAL app.tenant = 2; MOVE ABSOLUTE 0 listed")
+		require.Equal(t, "2", session.Run("FETCH listed"), query)
+		session.Run("ROLLBACK")
+	}
+}
+
+func TestCursorLoopChangesTheSearchPathAndTheSchema(t *testing.T) {
+	session := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
+	session.Run(`CREATE SCHEMA tenant_1; CREATE SCHEMA tenant_2; CREATE SCHEMA tenant_3;
+		CREATE FUNCTION is_tenant(name name) RETURNS bool LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN name LIKE 'tenant%'; END $$;
+		DO $$ DECLARE schemas CURSOR FOR SELECT nspname FROM pg_namespace WHERE is_tenant(nspname);
+		BEGIN FOR tenant IN schemas LOOP PERFORM set_config('search_path', tenant.nspname, true); CREATE TABLE migrated (); END LOOP; END $$`)
+	require.Equal(t, "3", session.Run("SELECT count(*) FROM pg_class WHERE relname = 'migrated'"))
 }
 
 func TestLoginStartsInARoleThatTheOwnerCannotSet(t *testing.T) {

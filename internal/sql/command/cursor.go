@@ -129,21 +129,9 @@ func (e *Executor) precomputeCursor(cursor *portal.Portal, query *pg.Node) error
 
 // materializeBeforeFetch is materializeCursor for rows that PostgreSQL computes at FETCH, under the session's state at that time.
 func (e *Executor) materializeBeforeFetch(cursor *portal.Portal) error {
-	reads := exec.SessionReads{}
-	e.environment.SessionReads = reads
-	defer func() { e.environment.SessionReads = nil }()
-	if cursor.Compiled.Volatility != builtins.Immutable {
-		e.recordSettingRead("timezone") // Casts and date functions read it without its name.
-	}
-	if cursor.Compiled.ReadsFilteredRelation() {
-		e.environment.RecordRoleRead()
-	}
-	readCount := e.environment.GetIdentityReadCount()
-	err := e.materializeCursor(cursor)
-	if !cursor.Compiled.DependsOnIdentity(e.environment, readCount) {
-		delete(reads, &e.environment.SearchPath)
-	}
-	cursor.WatchSession(reads.Watch())
+	watch := portal.NewSessionWatch(e.environment, cursor.Compiled)
+	err := watch.RecordReads(func() error { return e.materializeCursor(cursor) })
+	cursor.WatchSession(watch)
 	return err
 }
 
@@ -277,11 +265,13 @@ func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addR
 	startAgain func() (*exec.Cursor, error)) (string, error) {
 	return h.addRoutineCursor(name, statement.Columns, portal.Execution{}, func(cursor *portal.Portal) error {
 		environment := h.environment
-		access, readCount := environment.Access, environment.GetIdentityReadCount()
-		if err := cursor.Materialize(environment.Meter.GetMemoryAccount(), fill); err != nil || !statement.DependsOnIdentity(environment, readCount) {
+		watch, readCount := portal.NewSessionWatch(environment, statement), environment.GetIdentityReadCount()
+		err := watch.RecordReads(func() error { return cursor.Materialize(environment.Meter.GetMemoryAccount(), fill) })
+		if err != nil || !statement.CallsSessionFunctions() && !statement.DependsOnIdentity(environment, readCount) {
 			return err
 		}
-		cursor.WatchSession(func() bool { return environment.Access != access })
+		watch.LimitToRoutineInputs(canComputeAgain(statement))
+		cursor.WatchSession(watch)
 		return h.keepSpareSource(cursor, statement, startAgain)
 	})
 }

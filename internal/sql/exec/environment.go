@@ -65,7 +65,7 @@ type Environment struct {
 	callBatch *callBatch
 	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.
 	callerWrites *callerWrites
-	// SessionReads is nil unless the rows of a cursor are being computed before their FETCH.
+	// SessionReads is nil unless the rows of a cursor are being computed to be stored.
 	SessionReads SessionReads
 }
 

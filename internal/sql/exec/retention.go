@@ -58,6 +58,17 @@ func (s *Statement) GetRetention() Retention {
 	}
 }
 
+// SelectsRowsBySession reports whether the session state can decide which rows s has, and not only their values.
+func (s *Statement) SelectsRowsBySession() bool {
+	for node := s.Root; ; node = node.GetStructure().Inputs[0] {
+		switch node.(type) {
+		case *plan.Project, *plan.Sort:
+		default:
+			return plan.GetPlanVolatility(node) != builtins.Immutable || s.ReadsFilteredRelation()
+		}
+	}
+}
+
 func dependsOnSession(expr *plan.Expr) bool {
 	return expr.GetVolatility() != builtins.Immutable || expr.Contains(func(node *plan.Expr) bool {
 		return node.Kind == plan.ExprDomain || !node.IsRegister() && node.Call != nil && isUserFunction(node.Call)

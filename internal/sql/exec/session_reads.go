@@ -39,7 +39,7 @@ func (e *Environment) RecordRoleRead() {
 func (e *Environment) RecordIdentityRead() {
 	e.calls.identityReadCount++
 	if e.SessionReads != nil {
-		e.SessionReads[&e.SearchPath] = e.GetComparableIdentity
+		e.SessionReads[&e.SearchPath] = e.getComparableIdentity
 	}
 }
 
@@ -52,8 +52,8 @@ func (s *Statement) DependsOnIdentity(environment *Environment, startCount uint6
 	return s.Volatility != builtins.Immutable && environment.GetIdentityReadCount() != startCount || s.ReadsFilteredRelation()
 }
 
-// GetComparableIdentity returns a value that differs for each current user and search_path.
-func (e *Environment) GetComparableIdentity() any {
+// getComparableIdentity returns a value that differs for each current user and search_path.
+func (e *Environment) getComparableIdentity() any {
 	return [2]any{e.Access, e.Identity.GetSettings().SearchPathText}
 }
 

@@ -23,24 +23,22 @@ type scrollState struct {
 	// getEffectCount is set from MaterializeLazily until Persist, and returned startEffectCount at first.
 	getEffectCount   func() int
 	startEffectCount int
-	// environment is set from MaterializeLazily until Persist. It had rowIdentity for the rows after outdatedRowCount.
-	environment *exec.Environment
-	rowIdentity any
-	// dependsOnIdentity is set once the computation of a row has read the role or the search_path.
-	dependsOnIdentity bool
+	// watch is nil, or set from MaterializeLazily or WatchSession until Persist or the end of the transaction.
+	watch *SessionWatch
+	// staleCount is the number of first positions that belong to an earlier session state than that of watch.
+	staleCount int64
 	// spareSource is nil, or set from KeepSpareSource until it becomes source or the transaction ends.
 	spareSource *spareSource
 	// retention is that of the query of spareSource.
 	retention exec.Retention
 	// hasEffects is set once the computation of a row has had one.
 	hasEffects bool
-	// outdatedRowCount is the number of first rows that PostgreSQL may compute again, with another result.
+	// outdatedRowCount is the number of first rows that PostgreSQL may compute again, with another result because of a side effect.
 	outdatedRowCount int64
 	// recomputation is nil, or set from KeepRecomputation until it becomes source or the transaction ends.
 	recomputation *recomputation
-	// rewindCheck and hasSessionChanged are nil, or set from KeepRewindCheck and WatchSession until the transaction ends.
-	rewindCheck       *recomputation
-	hasSessionChanged func() bool
+	// rewindCheck is nil, or set from KeepRewindCheck until the transaction ends.
+	rewindCheck *recomputation
 	// reachedRowCount is the number of first rows that the cursor has reached.
 	reachedRowCount int64
 	// account is nil for a cursor that streams.
@@ -106,30 +104,30 @@ func (c *scrollState) addRow(row []types.Datum) error {
 // computeRows extends the rows of a materialized cursor up to position. An error leaves the portal failed.
 func (p *Portal) computeRows(position int64) error {
 	scroll := &p.scroll
-	if scroll.source == nil {
+	if scroll.source == nil || int64(len(scroll.rows)) >= position {
 		return nil
 	}
-	p.HasFailed = true
-	scroll.markRowsOfOtherIdentity()
+	p.HasFailed, scroll.staleCount = true, scroll.getStaleCount()
 	previousEffectCount := scroll.getEffectCount()
-	if environment := scroll.environment; environment != nil {
-		readCount := environment.GetIdentityReadCount()
-		defer func() {
-			scroll.dependsOnIdentity = scroll.dependsOnIdentity || p.Compiled.DependsOnIdentity(environment, readCount)
-		}()
+	if err := scroll.watch.RecordReads(func() error { return scroll.readSource(position) }); err != nil {
+		return err
 	}
-	for scroll.source != nil && int64(len(scroll.rows)) < position {
-		row, err := scroll.source.NextRow()
-		if row != nil && err == nil {
-			err = scroll.addRow(row)
-		}
+	p.HasFailed, scroll.hasEffects = false, scroll.hasEffects || scroll.getEffectCount() != previousEffectCount
+	return nil
+}
+
+func (c *scrollState) readSource(position int64) error {
+	for int64(len(c.rows)) < position {
+		row, err := c.source.NextRow()
 		if err != nil {
 			return err
 		} else if row == nil {
-			scroll.source = nil
+			c.source = nil
+			return nil
+		} else if err := c.addRow(row); err != nil {
+			return err
 		}
 	}
-	p.HasFailed, scroll.hasEffects = false, scroll.hasEffects || scroll.getEffectCount() != previousEffectCount
 	return nil
 }
 
@@ -142,19 +140,7 @@ var (
 				WithHint("Declare the cursor NO SCROLL, or close it before COMMIT.")
 )
 
-func (c *scrollState) markRowsOfOtherIdentity() {
-	if c.environment == nil {
-		return
-	}
-	identity := c.environment.GetComparableIdentity()
-	if identity != c.rowIdentity && c.dependsOnIdentity {
-		c.outdatedRowCount = int64(len(c.rows))
-	}
-	c.rowIdentity = identity
-}
-
 func (c *scrollState) markOutdatedRows() {
-	c.markRowsOfOtherIdentity()
 	if c.getEffectCount != nil && c.getEffectCount() != c.startEffectCount {
 		c.outdatedRowCount = int64(len(c.rows))
 	}
@@ -164,10 +150,8 @@ func (c *scrollState) markOutdatedRows() {
 func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 	if err := p.prepareMove(position); err != nil {
 		return nil, err
-	} else if err := p.continueUnderNewIdentity(position); err != nil {
+	} else if err := p.ensureCurrentRows(position); err != nil {
 		return nil, err
-	} else if p.scroll.isSessionOutdated(position) {
-		return nil, errSessionChanged
 	}
 	p.scroll.markOutdatedRows()
 	if 0 < position && position <= p.scroll.outdatedRowCount {
@@ -181,18 +165,13 @@ func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
 	return p.scroll.seek(position), nil
 }
 
-func (p *Portal) seekNextRow() ([]types.Datum, error) {
-	if p.scroll.position == 0 {
-		p.scroll.restartUnderNewIdentity()
-	}
-	return p.seekRow(p.scroll.position + 1)
-}
+func (p *Portal) seekNextRow() ([]types.Datum, error) { return p.seekRow(p.scroll.position + 1) }
 
 // MaterializeLazily makes the started query of p a cursor that can move in both directions. It computes each row when
 // the cursor first reaches it, or in Persist. The result of getEffectCount changes with each side effect of the session,
 // whose environment is given.
 func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCount func() int, environment *exec.Environment) {
-	p.scroll.environment, p.scroll.rowIdentity = environment, environment.GetComparableIdentity()
+	p.scroll.watch = NewSessionWatch(environment, p.Compiled)
 	p.scroll.account, p.scroll.source = account, &Execution{Cursor: p.Cursor}
 	p.scroll.getEffectCount, p.scroll.startEffectCount = getEffectCount, getEffectCount()
 	p.Cursor, p.ProduceRow = nil, p.seekNextRow
@@ -202,12 +181,7 @@ func (p *Portal) MaterializeLazily(account *admission.MemoryAccount, getEffectCo
 func (p *Portal) NeedsPersist() bool {
 	scroll := &p.scroll
 	return p.IsHoldable && (scroll.getEffectCount != nil || scroll.needsRecomputation() || scroll.needsRewindCheck() ||
-		scroll.isSessionOutdated(math.MaxInt64) || p.isRewindOutdated())
-}
-
-// isRewindOutdated reports whether PostgreSQL's COMMIT would compute the fetched rows of p again under another session state.
-func (p *Portal) isRewindOutdated() bool {
-	return !p.IsNoScroll && p.scroll.hasSessionChanged != nil && p.scroll.hasSessionChanged()
+		scroll.watch.hasChanged())
 }
 
 // IsMaterializedLazily is true from MaterializeLazily until Persist.
@@ -221,31 +195,43 @@ func (p *Portal) Persist() (err error) {
 		scroll.release()
 	case scroll.hasEffects && !p.IsNoScroll:
 		return errRewindAtCommit
-	case p.IsHoldable && (!p.IsNoScroll || scroll.position == 0) && scroll.canRestart():
-		err = p.recomputeAtCommit()
 	default:
 		if err = p.checkRewind(); err == nil {
 			err = p.prepareMove(0)
 		}
-		if err == nil && p.IsHoldable && !p.IsNoScroll && scroll.needsSpareSource() {
-			err = p.confirmStoredRows()
-		}
 		if err == nil {
-			err = p.continueUnderNewIdentity(math.MaxInt64)
-		}
-		isRewindOutdated := p.isRewindOutdated()
-		if err == nil && (scroll.isSessionOutdated(math.MaxInt64) || isRewindOutdated && p.Compiled.CanWrite) {
-			err = errSessionChanged
-		} else if err == nil {
-			if isRewindOutdated {
-				scroll.outdatedRowCount, scroll.hasSessionChanged = int64(len(scroll.rows)), nil
-			}
-			scroll.markOutdatedRows()
-			err = p.computeRows(math.MaxInt64)
+			err = p.computeRemainingRows()
 		}
 	}
-	scroll.getEffectCount, scroll.environment = nil, nil
+	scroll.getEffectCount, scroll.watch = nil, nil
 	scroll.discardSpareSource()
+	return err
+}
+
+// computeRemainingRows is the part of Persist that depends on the session state. PostgreSQL's COMMIT rewinds a held cursor
+// without NO SCROLL, computes all its rows, and skips to its position.
+func (p *Portal) computeRemainingRows() error {
+	scroll := &p.scroll
+	isRewindStale := p.IsHoldable && !p.IsNoScroll && scroll.getStaleCount() > 0
+	if isRewindStale && scroll.canRestart() {
+		return p.recomputeAtCommit()
+	} else if isRewindStale {
+		if err := p.useSpareSource(); err != nil {
+			return err
+		}
+		isRewindStale = scroll.getStaleCount() > 0
+	}
+	if isRewindStale && p.Compiled.CanWrite {
+		return errSessionChanged
+	} else if err := p.ensureCurrentRows(math.MaxInt64); err != nil {
+		return err
+	}
+	scroll.staleCount = scroll.getStaleCount()
+	scroll.markOutdatedRows()
+	err := p.computeRows(math.MaxInt64)
+	if isRewindStale && p.Compiled.SelectsRowsBySession() {
+		scroll.staleCount = math.MaxInt64
+	}
 	return err
 }
 
@@ -314,18 +300,43 @@ func planFetch(scroll *scrollState, node *pg.FetchStmt) (first, stride, count in
 	return scroll.position, 0, 1
 }
 
+func (p *Portal) isAfterLastRow() bool {
+	if p.scroll.account == nil {
+		return p.IsExhausted
+	}
+	return p.scroll.position > p.scroll.streamedRowCount+int64(len(p.scroll.rows))
+}
+
+// staysAfterLastRow reports whether node leaves a cursor at its end without running the query. In PostgreSQL, only a rewind
+// leaves the end of an empty result.
+func (p *Portal) staysAfterLastRow(node *pg.FetchStmt) bool {
+	isAbsolute := node.Direction == pg.FetchDirection_FETCH_ABSOLUTE
+	isEmpty := p.scroll.account != nil && !p.IsNoScroll && p.scroll.position == 1
+	return node.HowMany == 0 && !isAbsolute || isEmpty && (!isAbsolute || node.HowMany < 0)
+}
+
+// canCountFromFirstRow reports whether a rewind can precede FETCH ABSOLUTE position: PostgreSQL rewinds if the first row is
+// nearer than the current one, and otherwise counts from the current one, which matters only if the set of rows can differ.
+func (p *Portal) canCountFromFirstRow(position int64) bool {
+	scroll := &p.scroll
+	return 0 <= position && position-1 <= min(scroll.position, int64(len(scroll.rows)))/2 || scroll.canRestart() && !p.Compiled.SelectsRowsBySession()
+}
+
 // StartMotion returns the function that yields the rows which node passes.
 func (p *Portal) StartMotion(node *pg.FetchStmt) func() ([]types.Datum, error) {
-	if node.Direction == pg.FetchDirection_FETCH_ABSOLUTE || p.scroll.position == 0 {
-		p.scroll.restartUnderNewIdentity()
-	}
 	var startErr error
-	if node.Direction == pg.FetchDirection_FETCH_ABSOLUTE && node.HowMany < 0 {
-		if startErr = p.prepareMove(math.MaxInt64); startErr == nil {
-			startErr = p.computeRows(math.MaxInt64)
+	if node.Direction == pg.FetchDirection_FETCH_ABSOLUTE && p.scroll.account != nil {
+		if !p.IsNoScroll && p.scroll.getStaleCount() > 0 && p.canCountFromFirstRow(node.HowMany) {
+			p.scroll.position = 0
+		}
+		if node.HowMany < 0 {
+			_, startErr = p.seekRow(math.MaxInt64)
 		}
 	}
 	position, stride, remainingCount := planFetch(&p.scroll, node)
+	if p.isAfterLastRow() && p.staysAfterLastRow(node) {
+		remainingCount = 0
+	}
 	return func() ([]types.Datum, error) {
 		if remainingCount == 0 || startErr != nil {
 			return nil, startErr

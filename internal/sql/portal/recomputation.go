@@ -54,20 +54,7 @@ func (c *scrollState) stopWatchingInputs() {
 	if c.rewindCheck != nil {
 		c.rewindCheck.CloseCursor()
 	}
-	c.rewindCheck, c.hasSessionChanged = nil, nil
-}
-
-var errSessionChanged = sqlstate.Unsupportedf("continuing a precomputed cursor after a change of the role, a setting or a sequence value that its query reads").
-	WithHint("Declare the cursor after the change, or close it before.")
-
-// WatchSession follows Materialize. hasChanged reports whether the session's state differs from what p's query has read.
-func (p *Portal) WatchSession(hasChanged func() bool) { p.scroll.hasSessionChanged = hasChanged }
-
-// isSessionOutdated reports whether a move to position would make PostgreSQL compute a row under another session state.
-func (c *scrollState) isSessionOutdated(position int64) bool {
-	rowCount := int64(len(c.rows))
-	hasEnded := position > rowCount && c.reachedRowCount == rowCount && c.position > rowCount
-	return c.hasSessionChanged != nil && position > 0 && !hasEnded && c.hasSessionChanged()
+	c.rewindCheck, c.watch = nil, nil
 }
 
 // KeepRewindCheck is KeepRecomputation for the execution that checkRewind uses.
@@ -125,9 +112,9 @@ func (p *Portal) prepareMove(position int64) error {
 		return nil
 	}
 	scroll.recomputation, scroll.source, p.HasFailed = nil, &second.Execution, true
-	scroll.hasSessionChanged = nil
 	scroll.truncateRows(second.reachedPosition)
-	err := second.inputs.RunUnchanged(p.skipReachedRows)
+	scroll.staleCount = scroll.getStaleCount()
+	err := scroll.watch.RecordReads(func() error { return second.inputs.RunUnchanged(p.skipReachedRows) })
 	p.HasFailed = err != nil
 	return err
 }

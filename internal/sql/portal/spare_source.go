@@ -10,7 +10,7 @@ import (
 )
 
 // spareSource is a second execution of a query without side effects. It computes the rows of a cursor again, as PostgreSQL does,
-// once the stored ones belong to another role or search_path.
+// once the stored ones are stale.
 type spareSource struct {
 	Execution
 	environment *exec.Environment
@@ -40,93 +40,81 @@ func (c *scrollState) discardSpareSource() {
 func (c *scrollState) applyRetention() {
 	if c.retention == exec.RetainsAll {
 		c.discardSpareSource()
-		c.environment, c.hasSessionChanged = nil, nil
+		c.watch, c.staleCount = nil, 0
 	} else if c.retention == exec.RetainsUnknownPart && c.spareSource != nil {
 		c.spareSource.isCheckOnly = true
 	}
 }
 
-// canRestart reports whether the stored rows are outdated, and spareSource can replace them.
-func (c *scrollState) canRestart() bool { return c.needsSpareSource() && !c.spareSource.isCheckOnly }
-
-// needsSpareSource reports whether the stored rows are outdated, and spareSource can compute them again.
-func (c *scrollState) needsSpareSource() bool {
+func (c *scrollState) hasUsableSpareSource() bool {
 	spare := c.spareSource
-	if spare == nil || spare.requiredHash != nil && *spare.requiredHash != spare.environment.Catalog.GetHash() {
-		return false
-	}
-	c.markRowsOfOtherIdentity()
-	return c.outdatedRowCount > 0 || c.hasSessionChanged != nil && c.hasSessionChanged()
+	return spare != nil && (spare.requiredHash == nil || *spare.requiredHash == spare.environment.Catalog.GetHash())
 }
 
-// restartUnderNewIdentity replaces outdated rows by those of spareSource. It precedes a move that counts from the first row, because
-// the number of rows can differ.
-func (c *scrollState) restartUnderNewIdentity() {
-	if !c.canRestart() {
-		return
-	}
+// canRestart reports whether spareSource can replace the stored rows.
+func (c *scrollState) canRestart() bool {
+	return c.hasUsableSpareSource() && !c.spareSource.isCheckOnly
+}
+
+// restart discards the stored rows, and makes spareSource the source.
+func (p *Portal) restart() {
+	c := &p.scroll
 	if c.source != nil {
 		c.source.CloseCursor()
 	}
 	c.truncateRows(0)
-	c.environment, c.hasSessionChanged = c.spareSource.environment, nil
+	c.watch = NewSessionWatch(c.spareSource.environment, p.Compiled)
 	c.getEffectCount, c.startEffectCount = func() int { return 0 }, 0
-	c.source, c.spareSource, c.position, c.reachedRowCount, c.outdatedRowCount = &c.spareSource.Execution, nil, 0, 0, 0
+	c.source, c.spareSource, c.position, c.reachedRowCount, c.staleCount = &c.spareSource.Execution, nil, 0, 0, 0
 }
 
-// continueUnderNewIdentity precedes any other move to position. The cursor keeps its position if spareSource repeats the rows that
-// it has reached. An error leaves the portal failed.
-func (p *Portal) continueUnderNewIdentity(position int64) error {
+// useSpareSource tries to make all positions current, and keeps that of the cursor. spareSource must repeat the rows up to there.
+func (p *Portal) useSpareSource() error {
 	scroll := &p.scroll
-	if !scroll.needsSpareSource() || !scroll.isSessionOutdated(position) && (position <= 0 || position > scroll.outdatedRowCount) {
+	if !scroll.hasUsableSpareSource() {
 		return nil
 	} else if scroll.spareSource.isCheckOnly {
 		return p.confirmStoredRows()
 	}
-	reachedRows, previousPosition := scroll.rows[:scroll.reachedRowCount], scroll.position
-	scroll.restartUnderNewIdentity()
-	if err := p.computeRows(max(int64(len(reachedRows)), previousPosition)); err != nil {
+	position := scroll.position
+	passedRows := scroll.rows[:min(position, int64(len(scroll.rows)))]
+	p.restart()
+	if err := p.computeRows(position); err != nil {
 		return err
+	} else if !slices.EqualFunc(passedRows, scroll.rows, areRowsIdentical) {
+		return errSessionChanged
 	}
-	if !slices.EqualFunc(reachedRows, scroll.rows, areRowsIdentical) {
-		p.HasFailed = true
-		return errRepeatedFetch
-	}
-	scroll.position, scroll.reachedRowCount = previousPosition, int64(len(reachedRows))
+	scroll.seek(position)
 	return nil
 }
 
 func areRowsIdentical(a, b []types.Datum) bool { return slices.EqualFunc(a, b, types.AreIdentical) }
 
 // confirmStoredRows uses up spareSource. If that repeats the stored rows, they are current whichever part PostgreSQL has kept.
-// Otherwise they stay outdated. An error leaves the portal failed.
+// Otherwise they stay stale.
 func (p *Portal) confirmStoredRows() error {
-	scroll, spare := &p.scroll, p.scroll.spareSource
+	scroll, spare, watch := &p.scroll, p.scroll.spareSource, p.scroll.watch
 	defer scroll.discardSpareSource()
-	environment, expectedRows := spare.environment, scroll.rows
-	// Casts and date functions read the time zone without its name.
-	reads, enclosingReads := exec.SessionReads{&environment.Location: func() any { return environment.Location.String() }}, environment.SessionReads
-	environment.SessionReads = reads
-	defer func() { environment.SessionReads = enclosingReads }()
-	environment.RecordIdentityRead()
+	expectedRows := scroll.rows
 	if scroll.source == nil {
 		expectedRows = append(slices.Clip(expectedRows), nil)
 	}
-	for _, expected := range expectedRows {
-		row, err := spare.NextRow()
-		if err != nil && !exec.IsCatchable(err) {
-			p.HasFailed = true
-			return err
-		} else if err != nil || (row == nil) != (expected == nil) || !areRowsIdentical(row, expected) {
-			return nil
+	differsFromPrevious, hasSingleState := watch.differsFromLatest, scroll.staleCount == 0
+	scroll.staleCount = scroll.getStaleCount()
+	return watch.RecordReads(func() error {
+		for _, expected := range expectedRows {
+			row, err := spare.NextRow()
+			if err != nil && !exec.IsCatchable(err) {
+				return err
+			} else if err != nil || (row == nil) != (expected == nil) || !areRowsIdentical(row, expected) {
+				return nil
+			}
 		}
-	}
-	scroll.outdatedRowCount = 0
-	if differsFromFirst := scroll.hasSessionChanged; differsFromFirst != nil {
-		differsFromSecond := reads.Watch()
-		scroll.hasSessionChanged = func() bool { return differsFromFirst() && differsFromSecond() }
-	}
-	return nil
+		if scroll.staleCount = 0; hasSingleState {
+			watch.differsFromPrevious = differsFromPrevious
+		}
+		return nil
+	})
 }
 
 // recomputeAtCommit replaces all rows of a held cursor for which canRestart holds, and keeps its position, as PostgreSQL's COMMIT does.
@@ -135,7 +123,7 @@ func (p *Portal) recomputeAtCommit() error {
 	if position > int64(len(p.scroll.rows)) {
 		position = math.MaxInt64
 	}
-	p.scroll.restartUnderNewIdentity()
+	p.restart()
 	err := p.computeRows(math.MaxInt64)
 	p.scroll.seek(position)
 	return err
