@@ -46,7 +46,8 @@ func (w *SessionWatch) RecordReads(compute func() error) error {
 	enclosingReads := environment.SessionReads
 	environment.SessionReads, w.differsFromPrevious = w.reads, nil
 	defer func() {
-		if environment.SessionReads = enclosingReads; enclosingReads != nil {
+		environment.SessionReads = enclosingReads
+		if enclosingReads != nil {
 			maps.Copy(enclosingReads, w.reads)
 		}
 		if w.statement.Volatility == builtins.Immutable && !w.statement.ReadsFilteredRelation() {

@@ -110,7 +110,8 @@ func (p *Portal) confirmStoredRows() error {
 				return nil
 			}
 		}
-		if scroll.staleCount = 0; hasSingleState {
+		scroll.staleCount = 0
+		if hasSingleState {
 			watch.differsFromPrevious = differsFromPrevious
 		}
 		return nil
