@@ -17,4 +17,13 @@ its tables sends keys. A start on a full disk first removes the files of all sna
 **Cost.** One `statfs` per message. A snapshot that does not fit takes the disk down to its reserve once per 2 minutes. A follower without space for both its replica and the snapshot stays behind.
 An error of the ingestion itself still stops the node, as any error of the engine does.
 
-**Tests.** `internal/storage/simulation/snapshot_space_test.go`; test/bugs/operations/{follower_snapshot_fills_disk,snapshot_with_history_fills_disk}.
+**Faults of the first version.** An independent tester (a model) found the first, and the others came from reading the code.
+
+| Fault | Fix |
+| --- | --- |
+| A follower below the reserve refused a snapshot of 3 MB, so the leader's failure stopped the range. | The reserve grows with what the snapshot has written, from 128 MiB or a quarter of the full reserve. |
+| The removal at a start preceded the directory's lock, so a second process could delete a running node's snapshots. | It holds the engine's lock. |
+| A receiver that stayed busy with one message kept one of the sender's two slots, and its tables, without a bound. | The slot is free after 10 s, and the transfer ends after 10 minutes. |
+
+**Tests.** `internal/storage/simulation/snapshot_space_test.go`; test/bugs/operations/{follower_snapshot_fills_disk,snapshot_with_history_fills_disk,small_snapshot_is_refused_below_reserve};
+`TestStalledReceiverDelaysNoOtherSnapshot` and `TestSenderReleasesTheTablesOfAStalledReceiver`.

@@ -152,6 +152,11 @@ func Open(options Options) (*Engine, error) {
 	return engine, nil
 }
 
+// LockDirectory takes the lock that an open engine holds. directory is Options.Directory.
+func LockDirectory(fileSystem vfs.FS, directory string) (*pebble.Lock, error) {
+	return pebble.LockDirectory(fileSystem.PathJoin(directory, engineDirectoryName), fileSystem)
+}
+
 func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 	memTableBytes := cmp.Or(options.MemTableBytes, defaultMemTableBytes)
 	result := &pebble.Options{

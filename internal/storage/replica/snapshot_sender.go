@@ -17,6 +17,8 @@ const (
 	maxOutgoingSnapshots                        = 2
 	snapshotResendTicks, maxSnapshotResendTicks = 5, 20
 	snapshotTimeoutTicks                        = 100
+	// maxSnapshotWaitTicks bounds a receiver's work on one message, which for the last one includes the installation.
+	maxSnapshotWaitTicks = 6000
 	// snapshotRetryTicks is the delay after a failure, so that a refusing node is not asked on every tick.
 	snapshotRetryTicks = 3
 )
@@ -56,6 +58,12 @@ type outgoingSnapshot struct {
 	// isAborted means that the snapshot ends after the running read.
 	isReading, isAborted bool
 	lastAnswerTick       int
+	// waitStartTick is that of the first snapshotWait since another reply, or zero.
+	waitStartTick int
+}
+
+func (o *outgoingSnapshot) countWaitTicks(tickCount int) int {
+	return tickCount - cmp.Or(o.waitStartTick, tickCount)
 }
 
 func (o *outgoingSnapshot) countSavedTables() int {
@@ -85,7 +93,8 @@ func (s *Store) tickOutgoingSnapshots() {
 		isInterrupted := !s.isNodeLive(outgoing.nodeID) || silentTicks > snapshotTimeoutTicks
 		switch {
 		case outgoing.isReading:
-		case !outgoing.isNeeded() || isInterrupted && (outgoing.offer.resumePoint == nil || silentTicks > snapshotResumeTicks):
+		case !outgoing.isNeeded(), outgoing.countWaitTicks(s.tickCount) > maxSnapshotWaitTicks,
+			isInterrupted && (outgoing.offer.resumePoint == nil || silentTicks > snapshotResumeTicks):
 			s.finishOutgoingSnapshot(outgoing, false)
 		case s.tickCount-stream.timerStartTick >= stream.resendTicks:
 			stream.sentCount, stream.windowSize, stream.resendTicks = 0, 1, min(2*stream.resendTicks, maxSnapshotResendTicks)
@@ -112,9 +121,11 @@ func (s *Store) startQueuedSnapshots() {
 	})
 }
 
+// countCompetingSnapshots omits the receivers that are down or stalled, whose snapshots use no bandwidth.
 func (s *Store) countCompetingSnapshots(leader *replica) (count int) {
 	for _, outgoing := range s.outgoingSnapshots {
-		if s.isNodeLive(outgoing.nodeID) && outgoing.offer.isLarge() == (leader.sizeBytes >= minLargeSnapshotBytes) {
+		isStalled := outgoing.countWaitTicks(s.tickCount) > snapshotTimeoutTicks
+		if s.isNodeLive(outgoing.nodeID) && !isStalled && outgoing.offer.isLarge() == (leader.sizeBytes >= minLargeSnapshotBytes) {
 			count++
 		}
 	}
@@ -156,6 +167,9 @@ func (s *Store) handleSnapshotReply(payload *codec.Decoder) {
 	}
 	outgoing := s.outgoingSnapshots[index]
 	outgoing.lastAnswerTick = s.tickCount
+	if reply != snapshotWait {
+		outgoing.waitStartTick = 0
+	}
 	switch {
 	case reply == snapshotContinue:
 		// A late reply must not move the point back to tables that are released.
@@ -165,7 +179,7 @@ func (s *Store) handleSnapshotReply(payload *codec.Decoder) {
 		outgoing.stream.acknowledgeMessages(number, s.tickCount)
 		s.advanceStream(outgoing)
 	case reply == snapshotWait:
-		outgoing.stream.resendTicks = snapshotResendTicks
+		outgoing.stream.resendTicks, outgoing.waitStartTick = snapshotResendTicks, cmp.Or(outgoing.waitStartTick, s.tickCount)
 	case reply == snapshotUnknown && outgoing.offer.resumePoint != nil:
 		s.startStream(outgoing)
 	case reply == snapshotNeedsKeys && outgoing.source != nil && !outgoing.isReading:

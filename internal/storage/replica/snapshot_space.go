@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/engine"
 )
 
 // A snapshot takes disk space beside the replica that it replaces, and a node exits when its disk is full. The range's size
@@ -22,6 +23,9 @@ const (
 	// Snapshots leave maxSnapshotReserveBytes free, or an eighth of a smaller disk. That is half of what writes leave, so a node
 	// that refuses writes can still catch up with deletions.
 	maxSnapshotReserveBytes = 1 << 30
+	// A small snapshot may restore a range's majority at little risk. It leaves minSnapshotReserveBytes, or a quarter of the full
+	// reserve if that is more, plus snapshotReserveFactor times its size. The minimum covers new log segments and a flush.
+	minSnapshotReserveBytes, snapshotReserveFactor = 128 << 20, 8
 	// transferRetryDelay is how long a receiver refuses a range's offers after a failure.
 	transferRetryDelay = 3 * time.Second
 	// transferFailureLifetime bounds the use of a lower bound, because a range shrinks as its history expires.
@@ -66,32 +70,40 @@ func (f *transferFailures) removeFailure(rangeID kv.RangeID) {
 	delete(f.byRangeID, rangeID)
 }
 
-// measureSnapshotSpace returns the free bytes above the reserve, which are unlimited if the filesystem does not tell its usage.
-func measureSnapshotSpace(fs vfs.FS, directory string) int64 {
+// measureSnapshotSpace returns the free bytes above the reserve of a snapshot of sizeBytes. They are unlimited if the filesystem does
+// not tell its usage.
+func measureSnapshotSpace(fs vfs.FS, directory string, sizeBytes int64) int64 {
 	usage, err := fs.GetDiskUsage(directory)
 	if err != nil {
 		return math.MaxInt64
 	}
-	return int64(min(usage.AvailBytes, math.MaxInt64)) - int64(min(maxSnapshotReserveBytes, usage.TotalBytes/8))
+	fullReserveBytes := int64(min(maxSnapshotReserveBytes, usage.TotalBytes/8))
+	reserveBytes := min(fullReserveBytes, max(minSnapshotReserveBytes, fullReserveBytes/4)+snapshotReserveFactor*sizeBytes)
+	return int64(min(usage.AvailBytes, math.MaxInt64)) - reserveBytes
 }
 
 // RemoveSnapshotsFromFullDisk precedes engine.Open, which needs free space. directory is engine.Options.Directory.
 func RemoveSnapshotsFromFullDisk(fs vfs.FS, directory string) error {
-	if measureSnapshotSpace(fs, directory) > 0 {
+	if measureSnapshotSpace(fs, directory, maxSnapshotReserveBytes) > 0 {
 		return nil
 	}
-	return fs.RemoveAll(fs.PathJoin(directory, snapshotDirectoryName))
+	lock, err := engine.LockDirectory(fs, directory)
+	if err != nil {
+		return nil // The engine is new, or engine.Open reports the same error.
+	}
+	return errors.Join(fs.RemoveAll(fs.PathJoin(directory, snapshotDirectoryName)), lock.Close())
 }
 
 // LacksSnapshotSpace reports whether a snapshot of the range has recently failed, and still does not fit. It may wait for the disk.
 func (s *Store) LacksSnapshotSpace(rangeID kv.RangeID) bool {
 	_, hasFailed := s.snapshots.failures.findFailure(rangeID, s.config.Clock.Now())
-	return hasFailed && s.checkSnapshotSpace(rangeID) != nil
+	return hasFailed && s.checkSnapshotSpace(rangeID, 0) != nil
 }
 
-func (s *Store) checkSnapshotSpace(rangeID kv.RangeID) error {
+func (s *Store) checkSnapshotSpace(rangeID kv.RangeID, writtenBytes int64) error {
 	failure, _ := s.snapshots.failures.findFailure(rangeID, s.config.Clock.Now())
-	if availableBytes := measureSnapshotSpace(s.config.Engine.FS, s.config.Engine.Directory); availableBytes <= failure.requiredBytes {
+	sizeBytes := max(writtenBytes, failure.requiredBytes)
+	if availableBytes := measureSnapshotSpace(s.config.Engine.FS, s.config.Engine.Directory, sizeBytes); availableBytes <= failure.requiredBytes {
 		return fmt.Errorf("%w: %d bytes are free above the reserve; enlarge the disk, add storage nodes or delete data", syscall.ENOSPC, max(0, availableBytes))
 	}
 	return nil
@@ -109,7 +121,11 @@ func (s *Store) writeSnapshotMessage(incoming *incomingSnapshot, message []byte)
 	var err error
 	// A snapshot of one batch is no larger than a few log entries.
 	if incoming.hasTables || incoming.isResumable || incoming.nextNumber > maxBufferedChunkCount {
-		if err = s.checkSnapshotSpace(rangeID); err == nil {
+		// The size takes one call per table, so it is measured only below the full reserve.
+		if err = s.checkSnapshotSpace(rangeID, maxSnapshotReserveBytes); err != nil {
+			err = s.checkSnapshotSpace(rangeID, incoming.data.sumFileBytes())
+		}
+		if err == nil {
 			s.snapshots.failures.removeFailure(rangeID)
 		}
 	}

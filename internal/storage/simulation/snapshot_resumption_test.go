@@ -170,3 +170,29 @@ func TestSenderRemovesTheTablesThatTheReceiverHasSaved(t *testing.T) {
 	require.NotContains(t, names, "0.sst")
 	require.NotContains(t, names, "0-rewritten.sst")
 }
+
+func TestStalledReceiverDelaysNoOtherSnapshot(t *testing.T) {
+	c := newFilledCluster(t, 5)
+	c.nodes[3].extraBackgroundDelay = time.Hour
+	for _, key := range [][]byte{makeCounterKey(0), makeCounterKey(counterCount - 1)} {
+		c.completeOperation(key, bindNode((*replica.Store).AddLearner, 4))
+	}
+	c.runFor(2 * time.Second)
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 5))
+	c.waitUntil(20*time.Second, "node 5 has caught up", func() bool { return c.nodes[0].isCaughtUp(5) })
+}
+
+func TestSenderReleasesTheTablesOfAStalledReceiver(t *testing.T) {
+	c := newFilledCluster(t, 4)
+	c.enlargeRange()
+	sender := c.nodes[0]
+	c.nodes[3].extraBackgroundDelay = time.Hour
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 4))
+	c.runFor(2 * time.Second)
+	names := sender.listSnapshotDirectories()
+	require.Len(t, names, 1)
+	c.runFor(9 * time.Minute)
+	require.Equal(t, names, sender.listSnapshotDirectories())
+	c.runFor(2 * time.Minute)
+	require.NotContains(t, sender.listSnapshotDirectories(), names[0])
+}

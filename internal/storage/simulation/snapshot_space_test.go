@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -26,11 +27,21 @@ func (c *counterCluster) requireLearnerWaits(endFault func()) {
 func TestSnapshotWaitsForFreeDiskSpace(t *testing.T) {
 	c := newFilledCluster(t, 4)
 	receiver := c.nodes[3]
-	receiver.disk.usage.Store(&vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 29})
+	receiver.disk.usage.Store(&vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: 1 << 28})
 	c.requireLearnerWaits(func() {
 		require.True(t, receiver.store.LacksSnapshotSpace(1))
 		receiver.disk.usage.Store(nil)
 		require.False(t, receiver.store.LacksSnapshotSpace(1))
+	})
+}
+
+func TestOnlyASmallSnapshotUsesTheReserve(t *testing.T) {
+	const snapshotBytes, minReserveBytes = fillerRowCount * 1000, 256 << 20
+	c := newFilledCluster(t, 4)
+	receiver := c.nodes[3]
+	receiver.disk.usage.Store(&vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: minReserveBytes + 2*snapshotBytes})
+	c.requireLearnerWaits(func() {
+		receiver.disk.usage.Store(&vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: minReserveBytes + 100*snapshotBytes})
 	})
 }
 
@@ -52,8 +63,14 @@ func TestStartRemovesSnapshotsOnlyFromAFullDisk(t *testing.T) {
 		fs := &disk{FS: vfs.NewMem()}
 		fs.usage.Store(&vfs.DiskUsage{TotalBytes: 100 << 30, AvailBytes: availableBytes})
 		require.NoError(t, fs.MkdirAll("/store/snapshots/incoming-1", 0o700))
+		running, err := engine.Open(engine.Options{Directory: "/store", FS: fs})
+		require.NoError(t, err)
 		require.NoError(t, replica.RemoveSnapshotsFromFullDisk(fs, "/store"))
-		_, err := fs.Stat("/store/snapshots/incoming-1")
+		_, err = fs.Stat("/store/snapshots/incoming-1")
+		require.NoError(t, running.Close())
+		require.NoError(t, err, "a second process has removed the snapshots of a running node")
+		require.NoError(t, replica.RemoveSnapshotsFromFullDisk(fs, "/store"))
+		_, err = fs.Stat("/store/snapshots/incoming-1")
 		require.Equal(t, isRemoved, err != nil)
 	}
 }
