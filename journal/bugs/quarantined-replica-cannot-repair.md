@@ -9,6 +9,9 @@ Each has the keys that the other lacks, but neither is repaired. Reads of the co
 
 **Fix.** It sends a copy of the keys outside the spans that its quarantine records. It still confirms nothing.
 
-**Limits.** After a split or a merge, a quarantine may cover all keys. A copy has at most 1 MiB.
+**A fault of the first version,** found by an independent tester (a model) and by seed 7116 of that test. A split replaced the recorded spans by all keys, on both sides, and so did a merge.
+Both now pass the spans on. A split inside a database adds that database if its left side has arbitrary keys, because the split derives keys from those. 063643c6 reads the same record.
 
-**Tests.** `TestQuarantinedReplicaRepairsAPeer` and `TestQuarantinedReplicaSuppliesNoPatchedKey`. The random test no longer skips such a run.
+**Limits.** After a split that itself reads a corrupt block, a quarantine covers all keys. A copy has at most 1 MiB.
+
+**Tests.** `internal/storage/simulation/quarantined_source_test.go`; test/bugs/operations/split_keeps_quarantined_replica_from_repairing.

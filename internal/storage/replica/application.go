@@ -21,6 +21,7 @@ type Application interface {
 	MergeStates(left, right []byte) []byte
 	// SplitData adds to batch the writes that divide the values that straddle a split at leftSpan.End. It is
 	// deterministic and idempotent, and reads the engine, which holds every earlier entry. The left side keeps state.
+	// It reads only the left side's keys of the database that the split divides, and writes only keys of that database.
 	SplitData(leftSpan keys.Span, state []byte, batch *pebble.Batch) (rightState []byte, err error)
 	// GetHistoryFloor returns a value that a snapshot's sender reads after it has opened the engine snapshot.
 	GetHistoryFloor() uint64

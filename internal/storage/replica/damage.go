@@ -3,9 +3,11 @@ package replica
 import (
 	"encoding/json"
 	"errors"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
@@ -37,14 +39,20 @@ type damageTracker struct {
 	damages []*engine.Damage
 	// inspectionID identifies the first inspection that found damages, and is zero after a patch. The maps hold the peers'
 	// answers since the last inspection.
-	inspectionID            uint64
-	inspectionTick          int
-	spanCopies              map[kv.RangeID]*spanCopy
-	confirmedBoundsVersions map[kv.RangeID]uint64
+	inspectionID   uint64
+	inspectionTick int
+	spanCopies     map[kv.RangeID]*spanCopy
+	intactAnswers  map[kv.RangeID]intactAnswer
 	// No snapshot is installed while isPatching, because that would end a quarantine before its keys change.
 	// None starts while isPatchDue either, so that overlapping installations cannot postpone the patch without end.
 	isInspecting, isPatchDue, isPatching bool
 	handoverTickCount                    int
+}
+
+// intactAnswer is a peer's confirmation of its replica.
+type intactAnswer struct {
+	from          kv.NodeID
+	boundsVersion uint64
 }
 
 // replicaReference is the payload of the records of repairs.
@@ -142,7 +150,7 @@ func (s *Store) startInspection() {
 		}
 		s.damage = damageTracker{
 			damages: damages, inspectionID: inspectionID, inspectionTick: s.tickCount,
-			spanCopies: map[kv.RangeID]*spanCopy{}, confirmedBoundsVersions: map[kv.RangeID]uint64{},
+			spanCopies: map[kv.RangeID]*spanCopy{}, intactAnswers: map[kv.RangeID]intactAnswer{},
 		}
 		for _, damage := range damages {
 			s.config.Logger.Error("a table is corrupt, and is repaired once peers can read its keys; check the disk", "path", damage.Path)
@@ -170,7 +178,7 @@ func (s *Store) collectSources(affected []*replica) bool {
 		if tickCount%slowSourceQueryIntervalTicks == spanCopyTimeoutTicks {
 			s.shedDamagedLeadership(r)
 		}
-		if version, isConfirmed := tracker.confirmedBoundsVersions[r.rangeID]; isConfirmed && version == r.boundsVersion || s.findSpanCopy(r) != nil {
+		if s.findSpanCopy(r) != nil || s.hasIntactVoter(r) {
 			continue
 		}
 		isComplete = false
@@ -211,10 +219,25 @@ func (s *Store) sendSourceQueries(r *replica, needsConfirmation bool) {
 	}
 }
 
-func (s *Store) handleIntactAnswer(payload *codec.Decoder) {
+func (s *Store) handleIntactAnswer(from kv.NodeID, payload *codec.Decoder) {
 	if answer := readReplicaReference(payload); len(s.damage.damages) > 0 && answer.InspectionID == s.damage.inspectionID {
-		s.damage.confirmedBoundsVersions[answer.RangeID] = answer.BoundsVersion
+		s.damage.intactAnswers[answer.RangeID] = intactAnswer{from, answer.BoundsVersion}
 	}
+}
+
+// hasIntactVoter reports whether a peer has confirmed r's range, and stays a voter. This node may have proposed its removal since.
+func (s *Store) hasIntactVoter(r *replica) bool {
+	answer := s.damage.intactAnswers[r.rangeID]
+	member, isMember := r.descriptor.FindReplica(answer.from)
+	if !isMember || member.IsLearner || answer.from == r.descriptor.FindOutgoingNode() || answer.boundsVersion != r.boundsVersion {
+		return false
+	}
+	lastIndex := r.log.GetLastIndex()
+	if lastIndex <= r.appliedIndex {
+		return true
+	}
+	entries, err := r.log.Entries(r.appliedIndex+1, lastIndex+1, math.MaxUint64)
+	return s.checkError(err) && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
 }
 
 // addRepair is step 3. Without the deletion, the patch would uncover the keys that the corrupt blocks have deleted, also where

@@ -268,7 +268,7 @@ func (s *Store) startRecoveredRanges(states []rangeState, request *Recovery) err
 			s.detachReplica(uninitialized)
 		}
 		writes = slices.Concat(writes, listTombstoneWrites(rangeID, request.Plan.ReplicaID), listStateWrites(state), listEpochWrites(rangeID, epoch))
-		writes = append(writes, makeQuarantineWrite(rangeID, false))
+		writes = append(writes, makeQuarantineDeletion(rangeID))
 		request.progress.Spans = append(request.progress.Spans, state.descriptor.Span)
 	}
 	progress, err := json.Marshal(request.progress)

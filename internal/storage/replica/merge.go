@@ -189,6 +189,11 @@ func (s *Store) applyMergeCommit(left *replica) error {
 	if right == nil || right.frozenBy != left.merge.id {
 		return fmt.Errorf("range %d, which this node confirmed as frozen, is not", left.merge.right.RangeID)
 	}
+	leftSpans, leftError := s.listArbitrarySpans(left)
+	rightSpans, rightError := s.listArbitrarySpans(right)
+	if err := errors.Join(leftError, rightError); err != nil {
+		return err
+	}
 	s.stopLeadership(left)
 	merged := makeNextDescriptor(left.descriptor)
 	merged.Generation = max(merged.Generation, right.descriptor.Generation+1)
@@ -200,8 +205,8 @@ func (s *Store) applyMergeCommit(left *replica) error {
 	left.applicationState = s.config.Application.MergeStates(left.applicationState, right.applicationState)
 	s.detachReplica(right)
 	err := addWrites(s.applier.batch, listTombstoneWrites(right.rangeID, mergedTombstone))
-	if right.isQuarantined {
-		err = errors.Join(err, s.quarantineReplica(left))
+	if left.isQuarantined || right.isQuarantined {
+		err = errors.Join(err, s.quarantineReplica(left, append(leftSpans, rightSpans...)))
 	}
 	if err := errors.Join(err, s.commitChange(left)); err != nil {
 		return err

@@ -112,7 +112,7 @@ func (s *Store) handleRecord(from kv.NodeID, kind byte, payload *codec.Decoder, 
 	case spanCopyRecord:
 		s.handleSpanCopy(payload)
 	case intactAnswerRecord:
-		s.handleIntactAnswer(payload)
+		s.handleIntactAnswer(from, payload)
 	case repairRequestRecord:
 		s.handleRepairRequest(from, payload)
 	case commitHintRecord:

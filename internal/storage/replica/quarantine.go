@@ -30,12 +30,14 @@ const (
 // repairRequest is the leader's record of a quarantined follower.
 type repairRequest struct{ receivedTick int }
 
-func makeQuarantineWrite(rangeID kv.RangeID, isQuarantined bool) localWrite {
-	write := localWrite{key: appendLocalKey(nil, quarantineKind, rangeID)}
-	if isQuarantined {
-		write.value = []byte("{}")
-	}
-	return write
+func makeQuarantineDeletion(rangeID kv.RangeID) localWrite {
+	return localWrite{key: appendLocalKey(nil, quarantineKind, rangeID)}
+}
+
+// makeQuarantineWrite records the part of arbitrarySpans that is within descriptor, which may be empty.
+func makeQuarantineWrite(descriptor *kv.RangeDescriptor, arbitrarySpans []keys.Span) localWrite {
+	encoded, _ := json.Marshal(quarantineRecord{Spans: clipSpans(arbitrarySpans, descriptor.Span)})
+	return localWrite{key: appendLocalKey(nil, quarantineKind, descriptor.RangeID), value: encoded}
 }
 
 func (s *Store) readQuarantine(rangeID kv.RangeID) (isQuarantined bool, err error) {
@@ -43,15 +45,15 @@ func (s *Store) readQuarantine(rangeID kv.RangeID) (isQuarantined bool, err erro
 	return value != nil, err
 }
 
-// quarantineReplica adds the quarantine to the applier's batch. No bulk write may be in progress.
-func (s *Store) quarantineReplica(r *replica) error {
+// quarantineReplica adds the quarantine to the applier's batch. arbitrarySpans replace the recorded ones. No bulk write may be in progress.
+func (s *Store) quarantineReplica(r *replica, arbitrarySpans []keys.Span) error {
 	if !r.isQuarantined {
 		s.config.Logger.Error("quarantining a corrupt replica until a snapshot replaces it", "range_id", r.rangeID)
 	}
 	r.isQuarantined = true
 	s.abandonLeadership(r)
 	s.publishStatus(r)
-	return addWrites(s.applier.batch, []localWrite{makeQuarantineWrite(r.rangeID, true)})
+	return addWrites(s.applier.batch, []localWrite{makeQuarantineWrite(r.descriptor, arbitrarySpans)})
 }
 
 // abandonLeadership ends r's leadership and operation, if any. Unless r is quarantined, it starts another once it has settled.
@@ -69,19 +71,32 @@ func (s *Store) abandonLeadership(r *replica) {
 
 // quarantineIfCorrupt takes the error of a read that an entry needs. The log must advance even if that read cannot succeed.
 func (s *Store) quarantineIfCorrupt(r *replica, readError error) error {
-	if r.isQuarantined || pebble.IsCorruptionError(readError) {
-		return s.quarantineReplica(r)
+	if readError != nil && r.isQuarantined || pebble.IsCorruptionError(readError) {
+		return s.quarantineReplica(r, []keys.Span{r.descriptor.Span})
 	}
 	return readError
+}
+
+// quarantineSplitDatabase precedes Application.SplitData, which derives keys of the database around key from those below key.
+func (s *Store) quarantineSplitDatabase(r *replica, key []byte) error {
+	if !r.isQuarantined || !keys.IsInsideDatabase(key) {
+		return nil
+	}
+	spans, err := s.listArbitrarySpans(r)
+	database := keys.MakePrefixSpan(keys.GetDatabasePrefix(key))
+	if err != nil || !slices.ContainsFunc(spans, keys.Span{Start: database.Start, End: key}.Overlaps) {
+		return err
+	}
+	return s.quarantineReplica(r, append(spans, database))
 }
 
 // quarantineRecord is the value of quarantineKind.
 type quarantineRecord struct {
 	// Spans cover the arbitrary cluster keys. If it is absent, all keys are arbitrary.
-	Spans []keys.Span `json:"spans,omitempty"`
+	Spans []keys.Span `json:"spans"`
 }
 
-// listArbitrarySpans returns spans that cover the keys of r that are arbitrary since a patch, a split or a merge.
+// listArbitrarySpans returns spans that cover the keys of r that are arbitrary since a patch, a split or a merge. It ignores the applier's batch.
 func (s *Store) listArbitrarySpans(r *replica) ([]keys.Span, error) {
 	var record quarantineRecord
 	encoded, err := s.config.Engine.Get(appendLocalKey(nil, quarantineKind, r.rangeID))
@@ -91,7 +106,12 @@ func (s *Store) listArbitrarySpans(r *replica) ([]keys.Span, error) {
 	if r.isQuarantined && record.Spans == nil {
 		return []keys.Span{r.descriptor.Span}, err
 	}
-	return record.Spans, err
+	return clipSpans(record.Spans, r.descriptor.Span), err
+}
+
+// clipSpans returns the keys of spans that are within bounds, as disjoint spans. The result is never nil.
+func clipSpans(spans []keys.Span, bounds keys.Span) []keys.Span {
+	return append([]keys.Span{}, bounds.Subtract(bounds.Subtract(spans))...)
 }
 
 // hasArbitraryKeys reports whether r must not supply its part of storedSpans.
@@ -114,9 +134,8 @@ func (s *Store) listCorruptSpans(r *replica) ([]keys.Span, error) {
 
 // quarantineDamage is quarantineReplica before a patch. It records which keys stay valid for a forced recovery.
 func (s *Store) quarantineDamage(r *replica) error {
-	spans, listError := s.listCorruptSpans(r)
-	encoded, err := json.Marshal(quarantineRecord{Spans: spans})
-	return errors.Join(listError, err, s.quarantineReplica(r), s.applier.batch.Set(appendLocalKey(nil, quarantineKind, r.rangeID), encoded, nil))
+	spans, err := s.listCorruptSpans(r)
+	return errors.Join(err, s.quarantineReplica(r, spans))
 }
 
 // listClearedSpans returns the stored spans that a deletion of span must cover. If corruption hides some, it covers every kind of

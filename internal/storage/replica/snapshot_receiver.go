@@ -240,7 +240,7 @@ func (s *Store) startInstallation(incoming *incomingSnapshot) {
 	s.suspendReplica(plan.replica)
 	writes := listStateWrites(&incoming.state)
 	if isQuarantined, err := s.readQuarantine(plan.replica.rangeID); s.checkError(err) && isQuarantined {
-		writes = append(writes, makeQuarantineWrite(plan.replica.rangeID, false))
+		writes = append(writes, makeQuarantineDeletion(plan.replica.rangeID))
 	}
 	if plan.absorbed != nil {
 		s.suspendReplica(plan.absorbed)

@@ -59,6 +59,9 @@ func (s *Store) checkSplitReads(r *replica, key []byte) error {
 func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	key, rightID, rightSizeBytes := bytes.Clone(decoder.ReadBytes()), kv.RangeID(decoder.ReadUint()), decoder.ReadInt()
 	s.stopLeadership(left)
+	if err := s.quarantineSplitDatabase(left, key); err != nil {
+		return err
+	}
 	rightState, err := s.config.Application.SplitData(keys.Span{Start: left.descriptor.Span.Start, End: key}, left.applicationState, s.applier.batch)
 	if err := s.quarantineIfCorrupt(left, err); err != nil {
 		return err
@@ -71,6 +74,11 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	right.sizeBytes = max(0, min(rightSizeBytes, left.sizeBytes))
 	right.databaseCount, err = s.countDatabases(right.descriptor.Span)
 	if err := errors.Join(s.quarantineIfCorrupt(left, err), decoder.Err()); err != nil {
+		return err
+	}
+	s.commitBatch()
+	arbitrarySpans, err := s.listArbitrarySpans(left)
+	if err != nil {
 		return err
 	}
 	left.descriptor = makeNextDescriptor(left.descriptor)
@@ -86,7 +94,7 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	}
 	writes := append(listStateWrites(&right), listEpochWrites(rightID, left.recoveryEpoch.Load())...)
 	if left.isQuarantined {
-		writes = append(writes, makeQuarantineWrite(rightID, true))
+		writes = append(writes, makeQuarantineWrite(right.descriptor, arbitrarySpans))
 	}
 	if err := errors.Join(addWrites(s.applier.batch, writes), s.commitChange(left)); err != nil {
 		return err

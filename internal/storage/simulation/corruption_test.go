@@ -80,8 +80,10 @@ func (n *node) readRow(index int) error {
 	return err
 }
 
-func (n *node) scanEngine() error {
-	iterator, err := n.engine.DB.NewIter(nil)
+func (n *node) scanEngine() error { return n.scanKeys(nil) }
+
+func (n *node) scanKeys(options *pebble.IterOptions) error {
+	iterator, err := n.engine.DB.NewIter(options)
 	require.NoError(n.cluster.t, err)
 	for isValid := iterator.First(); isValid; {
 		isValid = iterator.Next()
@@ -273,7 +275,7 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 	corruptNodeCount := len(rowIndexes)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, isRunning := newFilledCluster(t, randomNodeCount), true
-		c.random = rand.New(rand.NewPCG(seed, 0))
+		c.random, c.mayHaveCorruptCounters = rand.New(rand.NewPCG(seed, 0)), true
 		c.runClient(c.drawMilliseconds(20, 200), &isRunning)
 		c.runRandomOperations(func() []byte { return makeCounterKey(c.random.IntN(3)) }, &isRunning)
 		c.runRandomFaults(&isRunning)
@@ -307,7 +309,8 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 				c.runFor(time.Second)
 				return n.scanEngine() == nil
 			})
-			if !isReadable && c.keepsVoterCount && c.isBlockedByLaggingVoters(corruptRowIndex) {
+			// A block of a sparse table can span both rows, so different rows may be in the same state.
+			if !isReadable && corruptNodeCount > 1 && c.isBlockedByLaggingVoters() {
 				t.Skip("expected failure: journal/bugs/lagging-replica-cannot-repair.md")
 			}
 			require.True(t, isReadable, "node %d has a corrupt block after %v\n%s", n.id, settleTimeout, c.describeRanges())
@@ -315,41 +318,6 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 		c.runFor(5 * time.Second)
 		c.checkRepair()
 	})
-}
-
-// Node 2 is quarantined and needs a snapshot from node 1, which needs keys from node 2.
-func TestQuarantinedReplicaRepairsAPeer(t *testing.T) {
-	c := newQuarantinedPeerCluster(t, corruptRowIndex-9, corruptRowIndex+9)
-	c.waitUntil(settleTimeout, "both nodes are repaired", func() bool {
-		return !c.nodes[0].engine.HasSuspectTables() && c.nodes[1].countQuarantinedReplicas() == 0
-	})
-	c.nodes[2].start()
-	c.checkRepair()
-}
-
-func TestQuarantinedReplicaSuppliesNoPatchedKey(t *testing.T) {
-	c := newQuarantinedPeerCluster(t, corruptRowIndex, corruptRowIndex)
-	c.runFor(20 * time.Second)
-	require.True(t, engine.IsDiskFailure(c.nodes[0].readRow(corruptRowIndex)))
-	c.nodes[2].start()
-	c.checkRepair()
-}
-
-// newQuarantinedPeerCluster has corrupted rowIndexes[i] on node i+1. Node 2 is quarantined, and node 3 is down.
-func newQuarantinedPeerCluster(t *testing.T, rowIndexes ...int) *counterCluster {
-	c := newFilledCluster(t, 3)
-	c.blockSnapshots()
-	c.nodes[1].corruptAndReadRow(rowIndexes[1])
-	c.waitForPatch(c.nodes[1])
-	c.nodes[2].crash()
-	c.completeIncrement(0)
-	// The restart empties the block cache.
-	c.nodes[0].corruptRow(rowIndexes[0])
-	c.nodes[0].crash()
-	c.nodes[0].start()
-	require.True(t, engine.IsDiskFailure(c.nodes[0].readRow(rowIndexes[0])))
-	c.filter = nil
-	return c
 }
 
 // The replica applies entries beyond the snapshot's index while it receives that snapshot.

@@ -25,6 +25,8 @@ type counterCluster struct {
 	// leaderships holds every leadership that has started, on any node, in order.
 	leaderships    []*counterLeadership
 	confirmedCount int
+	// mayHaveCorruptCounters means that a counter may share a block with a row that the test corrupts.
+	mayHaveCorruptCounters bool
 }
 
 // counterHistory is what the clients have seen of one counter.
@@ -215,12 +217,21 @@ func (c *counterCluster) read(l *counterLeadership, index int, done func(isConfi
 	}
 }
 
+// isCounterCorrupt reports whether a request for the counter would fail on n.
+func (c *counterCluster) isCounterCorrupt(n *node, index int) bool {
+	if !c.mayHaveCorruptCounters {
+		return false
+	}
+	_, err := n.engine.Get(keys.DataSpace.AppendKey(nil, makeCounterKey(index)))
+	return pebble.IsCorruptionError(err)
+}
+
 // runClient reads and increments random counters on every node that believes it leads them, while isRunning holds.
 func (c *counterCluster) runClient(meanInterval time.Duration, isRunning *bool) {
 	c.repeat(meanInterval, func() bool {
 		index := c.random.IntN(counterCount)
 		for _, n := range c.nodes {
-			if l := n.findLeadership(index); l != nil && *isRunning {
+			if l := n.findLeadership(index); l != nil && *isRunning && !c.isCounterCorrupt(n, index) {
 				c.read(l, index, func(bool) {})
 				for range c.random.IntN(3) {
 					c.increment(l, index, func(replica.Outcome) {})

@@ -80,3 +80,28 @@ func TestCorruptReplicasDoNotPassTheLeadershipAround(t *testing.T) {
 	_, status := c.waitForLeader(makeCounterKey(0))
 	require.Equal(t, expected.Term, status.Term)
 }
+
+// Node 1's damage covers both ranges. Node 3 confirms the first, and is removed from it before node 4 confirms the second.
+func TestRemovedVoterConfirmsNoQuarantine(t *testing.T) {
+	const verificationDuration = 20 * time.Second
+	c := newFilledCluster(t, 4)
+	corrupt := c.nodes[0]
+	c.moveReplica(makeCounterKey(counterCount-1), 3, 4)
+	// The restart empties the block cache.
+	require.NoError(t, corrupt.engine.Flush())
+	corrupt.crash()
+	corrupt.start()
+	corrupt.corruptTable(keys.HeaderSpace, nil)
+	c.runFor(3 * time.Second)
+	c.blockSpanCopies()
+	c.nodes[1].extraBackgroundDelay, c.nodes[3].extraBackgroundDelay = 2*verificationDuration, verificationDuration/2
+	require.Error(t, corrupt.scanEngine())
+	c.runFor(3 * time.Second)
+	c.completeOperation(leftKey, bindNode((*replica.Store).TransferLeadership, 2))
+	c.completeOperation(leftKey, bindNode((*replica.Store).RemoveReplica, 3))
+	require.Zero(t, corrupt.store.GetPatchCount())
+	require.False(t, c.runUntil(verificationDuration, func() bool { return corrupt.store.GetPatchCount() > 0 }), "no voter has confirmed the first range")
+	c.nodes[1].extraBackgroundDelay, c.nodes[3].extraBackgroundDelay = 0, 0
+	c.runFor(2 * verificationDuration)
+	c.checkRepair()
+}

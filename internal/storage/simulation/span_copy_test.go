@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/keys"
-	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/recovery"
 	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -86,20 +85,44 @@ func TestVoterWithinTheRetainedLogRepairsTwoReplicas(t *testing.T) {
 	c.checkRepair()
 }
 
-// isBlockedByLaggingVoters reports the state of journal/bugs/lagging-replica-cannot-repair.md: voter 1 cannot read corruptRowIndex,
-// voter 2 cannot read secondRowIndex, neither is quarantined, and all other replicas lag.
-func (c *counterCluster) isBlockedByLaggingVoters(secondRowIndex int) bool {
-	_, status := c.waitForLeader(makeCounterKey(0))
-	laggingNodeIDs := status.ListLaggingNodes()
-	for nodeIndex, rowIndex := range []int{corruptRowIndex, secondRowIndex} {
-		n := c.nodes[nodeIndex]
-		if !engine.IsDiskFailure(n.readRow(rowIndex)) || n.countQuarantinedReplicas() > 0 || slices.Contains(laggingNodeIDs, n.id) {
+// isBlockedByLaggingVoters reports the state of journal/bugs/lagging-replica-cannot-repair.md. In one range, only nodes 1 and 2 have
+// the log. One has damaged keys that the other lacks, and the other is quarantined or has the same problem.
+func (c *counterCluster) isBlockedByLaggingVoters() bool {
+	first, second := c.nodes[0], c.nodes[1]
+	return slices.ContainsFunc(c.listLedRanges(), func(status replica.RangeStatus) bool {
+		if status.LeaderNodeID > 2 || slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool {
+			lacksEntries := !follower.IsCaughtUp && follower.MatchIndex < status.AppliedIndex
+			return lacksEntries != (follower.NodeID > 2)
+		}) {
 			return false
 		}
-	}
-	return len(laggingNodeIDs) > 0 && !slices.ContainsFunc(status.Descriptor.Replicas, func(member kv.ReplicaDescriptor) bool {
-		return member.NodeID > 2 && !slices.Contains(laggingNodeIDs, member.NodeID)
+		firstStatus, hasFirst := first.store.GetRange(status.Descriptor.RangeID)
+		secondStatus, hasSecond := second.store.GetRange(status.Descriptor.RangeID)
+		span := keys.DataSpace.MakeSpan(status.Descriptor.Span)
+		return hasFirst && hasSecond && (!firstStatus.IsQuarantined || !secondStatus.IsQuarantined) &&
+			(firstStatus.IsQuarantined || second.lacksDamagedKeys(first, span)) && (secondStatus.IsQuarantined || first.lacksDamagedKeys(second, span))
 	})
+}
+
+// lacksDamagedKeys reports whether n cannot read, or has lost a filler row of, the keys within bounds that are damaged on peer.
+func (n *node) lacksDamagedKeys(peer *node, bounds keys.Span) bool {
+	damages, err := peer.engine.LocateDamage()
+	require.NoError(n.cluster.t, err)
+	for _, damage := range damages {
+		if slices.ContainsFunc(damage.Spans, func(span keys.Span) bool { return span.Overlaps(bounds) && n.lacksKeys(span.Intersect(bounds)) }) {
+			return true
+		}
+	}
+	return false
+}
+
+func (n *node) lacksKeys(stored keys.Span) bool {
+	for index := range fillerRowCount {
+		if key, _ := makeFillerRow(index); stored.Contains(key) && n.readRow(index) != nil {
+			return true
+		}
+	}
+	return n.scanKeys(&pebble.IterOptions{LowerBound: stored.Start, UpperBound: stored.End}) != nil
 }
 
 // This is an expected failure. A fix replaces its assertions with checkRepair.
@@ -111,11 +134,25 @@ func TestOpenBugVoterBeyondTheRetainedLogRepairsNoReplica(t *testing.T) {
 			c.nodes[1].corruptAndReadRow(secondRowIndex)
 			c.nodes[2].start()
 			c.runFor(20 * time.Second)
-			require.True(t, c.isBlockedByLaggingVoters(secondRowIndex), "the expected failure is absent\n%s", c.describeRanges())
+			require.True(t, c.isBlockedByLaggingVoters(), "the expected failure is absent\n%s", c.describeRanges())
 			require.NoError(t, c.nodes[2].readRow(corruptRowIndex))
 			require.NoError(t, c.completeIncrement(0).readRow(0))
 		})
 	}
+}
+
+// This is an expected failure like the one above. Node 1 has confirmed node 2's quarantine before its own corruption.
+func TestOpenBugVoterBeyondTheRetainedLogRepairsNoQuarantine(t *testing.T) {
+	c := newLaggingVoterCluster(t, truncatingWriteCount)
+	c.blockSnapshots()
+	c.nodes[1].corruptAndReadRow(corruptRowIndex)
+	c.waitForPatch(c.nodes[1])
+	c.nodes[0].restartWithCorruptRow(corruptRowIndex)
+	c.filter = nil
+	c.nodes[2].start()
+	c.runFor(20 * time.Second)
+	require.True(t, c.isBlockedByLaggingVoters(), "the expected failure is absent\n%s", c.describeRanges())
+	require.NoError(t, c.nodes[2].readRow(corruptRowIndex))
 }
 
 // Nodes 1 and 2 are corrupt in different blocks. Node 3 answers each query last, with a copy that no log can update.
