@@ -14,3 +14,4 @@ A large image [moves to a newer version](slow-first-image-leaves-gap.md) every 2
 **Cost.** Up to 40 s of an upload are wasted. A later move still causes two uploads, of which the first to finish counts.
 
 **Tests.** `TestFormerLeaderLeavesAYoungExportToItsSuccessorOnce`, `TestFirstImageOfAnIdleCloneOutlastsTheHistoryOfItsVersion`, test/bugs/operations/large_image_never_uploads.
+The request for its clone may [wait for the upload](../../docs/restore.md) for 120 s, so the case allows it 180 s, and counts that time toward the image's.

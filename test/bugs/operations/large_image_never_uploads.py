@@ -6,7 +6,7 @@ import os
 import time
 
 from backup_helpers import Minio, get_backup_metrics, run_restore, wait_for_upload
-from cluster import BASE_PORT, IS_CONTROL, Cluster, run_case
+from cluster import BASE_PORT, IS_CONTROL, LARGE_BUDGET, PASSWORD, Cluster, run_case
 from link_limiter import LinkLimiter
 
 SIZE_MB, BYTES_PER_SECOND = 30 if IS_CONTROL else 100, 100_000
@@ -23,10 +23,14 @@ def check():
             wait_for_upload(cluster)
             cluster.call_admin("POST", "/v1/databases/source/snapshots", {})
             link.bytes_per_second = BYTES_PER_SECOND
-            cluster.create_database("shop", source={"database": "source"})
+            # The request waits up to 120 s for the upload of the image, which counts toward the allowed time.
+            start_time = time.monotonic()
+            status, body = cluster.call_admin("POST", "/v1/databases", {"name": "shop", "password": PASSWORD, "budget": LARGE_BUDGET, "source": {"database": "source"}}, timeout=180)
+            if status != 201:
+                return f"the clone got {status}: {body}"
             cluster.call_admin("DELETE", "/v1/databases/source")
             transfer_seconds, start_bytes = SIZE_MB * 1e6 / BYTES_PER_SECOND, link.forwarded_bytes
-            time.sleep(1.4 * transfer_seconds)
+            time.sleep(1.4 * transfer_seconds - (time.monotonic() - start_time))
             lag, failure_count = max(get_backup_metrics(cluster, "lag_seconds")), sum(get_backup_metrics(cluster, "failures_total"))
         with Cluster("--backup-url", store.get_url(), base_port=BASE_PORT + 100) as target:
             status, _, _ = run_restore(target, store.get_url())
