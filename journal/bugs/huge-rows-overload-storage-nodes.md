@@ -48,4 +48,6 @@ on an idle cluster, as a tester (a model) showed with test/bugs/containment/huge
 **Tests.** `TestDatabasesTakeTurnsAtHugeWrites`, `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt`, test/bugs/containment/storage_node_memory.
 test/bugs/containment/large_rows_delay_neighbor shows what remains.
 
-**Open.** At 62192f4, on an overloaded machine, test/bugs/containment/storage_node_memory saw 514 MiB with `--memory 512MiB` in its one run. The cause was not examined.
+**Open.** At 62192f4, on an overloaded machine, test/bugs/containment/storage_node_memory saw 514 MiB with `--memory 512MiB` in its one run. Ten later runs had 404 to 470 MiB.
+The peak comes from the inserts, which are not refused. A heap profile then had seven copies of one command of 27 MiB, in the entry, Raft's clone of it, the log, the message, the frame, the socket and the engine's batch. With the
+buffers of `mvcc.Writer`, the live heap exceeds its limit of 239 MiB, so the peak depends on how full the caches are. Refusing those inserts or shrinking the block cache would cost every small node, and neither was done.
