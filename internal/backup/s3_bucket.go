@@ -57,6 +57,7 @@ func openS3Bucket(ctx context.Context, sockets network.Network, location string,
 		})
 		options.HTTPClient = progressClient{client, attemptTimeout, &opened.stallRecord}
 		options.Retryer = progressRetryer{options.Retryer}
+		options.APIOptions = append(options.APIOptions, outageMiddleware{options.Retryer}.addToStack)
 	})
 	if opened.bucket, err = s3blob.OpenBucket(ctx, opened.client, opened.name, &opener.Options); err != nil {
 		return nil, err

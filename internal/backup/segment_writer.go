@@ -21,7 +21,7 @@ type segmentWriter struct {
 
 // newSegmentWriter requires a call of stop, after image.finish and before image.abort.
 func newSegmentWriter(ctx context.Context, image *extentWriter) *segmentWriter {
-	ctx, cancel := context.WithCancel(ctx)
+	ctx, cancel := context.WithCancel(image.config.Store.withOutageTolerance(ctx, segmentDuration))
 	return &segmentWriter{image: image, ctx: ctx, cancel: cancel}
 }
 

@@ -13,16 +13,17 @@ This replaces the renewal of an [idle database's](slow-first-image-starts-again.
 That alone failed the case: the image started again after 928 s. A segment ended only between two writes, and one write waits for two parts of 8 MiB, which can outlast a version on a shared link.
 `segmentWriter` now writes in the background, and a segment ends after 2 minutes also while a write is blocked.
 
+That failed the case too: after 935 s, a part had used up its three attempts. An attempt failed 10 s after the transport had last read from its body. The kernel and a proxy buffer about 350 kB
+behind that read, which take 23 s when four parts share 60 kB/s. So each part timed out just before its end, on a link that was progressing. The timeout of a request now also allows for 1 MiB
+at the mean rate of its body, and at most 2 minutes (`estimateDrainDuration`). That covers every upload to S3.
+
 **Sibling.** A restore omitted a database whose first image was not uploaded, and exited with 0, unless a checkpoint happened to list it. Each round now records the databases whose creation has been pending for 5 s, with
 a [record without extents](unsaved-database-has-no-position.md), and checkpoints keep them. `backup restore` and `backup verify` name those as failed. A creation of the last 9 s can still be absent, like any commit of that time.
 
 **Cost.** One read for each changed key ahead of the image, and temporary files for those values and the changes. `backup verify` exits with 1 while such an image is being uploaded.
+An attempt that really stalls is repeated later: by 0.1 s after sending at 10 MB/s, and by 70 s at 15 kB/s.
 
-**Limit.** A gap remains if the image starts after its version has expired, if its changes exceed the database's size and 1 GiB, or if their upload at its end takes over 10 minutes.
+**Limit.** A gap remains if the image starts after its version has expired, if it [is interrupted](interrupted-first-image-leaves-gap.md#open) after that, if its changes exceed the database's size and 1 GiB, or if their upload at its end takes over 10 minutes.
 
-**Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestFirstImageMovesToNewerVersionsWhileAWriteIsBlocked`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap and restore_omits_clone_without_image.
-
-## Open
-
-slow_first_image_leaves_gap still fails after the second fix, whose cause was an inference. In that run one upload failed, and the gap ended 966 s after the creation, just after the link had become unlimited.
-The error of that upload is unknown, so keep the log of the storage node in the next run.
+**Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestFirstImageMovesToNewerVersionsWhileAWriteIsBlocked`, `TestPartOnASlowLinkOutlastsItsBufferedBytes`,
+`TestUnansweredPartFailsAfterItsBufferedBytes`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap and restore_omits_clone_without_image.
