@@ -205,8 +205,10 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 		return err
 	}
 	isSameDatabase := err == nil && live.Header.GetCreationVersion() == saved.ID
+	// A database without a saved version shows that the survivor has missed the deletion of its predecessor, even if that has no tombstone.
+	hasMissedCreation := saved.Version == 0 && !isSameDatabase && r.plan.LacksVersion(keys.MakeDatabasePrefix(r.hashKey, saved.Name), saved.ID)
 	switch {
-	case saved.Err != nil && (err != nil || isInconsistent || isBehind):
+	case saved.Err != nil && (err != nil || isInconsistent || isBehind || hasMissedCreation):
 		return r.suspendDatabase(ctx, saved.Name, saved.Err)
 	case saved.Err != nil, !isBehind && !isSameDatabase:
 		return nil

@@ -15,6 +15,9 @@ a forced recovery counts as its own. The undated records of 063643c6 also follow
 
 063643c6 would show the last two symptoms for the records that rounds write. Those are now upload records without an extent, which it ignores, so they need no cluster version.
 
+**Sibling.** If the survivor still had the previous database of the name, and its tombstone was not uploaded, the new order left that outdated database serving without a report. `range recover` now suspends it
+(`TestRecoverySuspendsOnlyThePredecessorOfAnUnsavedDatabase`, test/bugs/backup/recovery_keeps_outdated_predecessor_of_clone).
+
 **Failed attempt.** A creation was first recognized by a pending version that equals the ID. The ID of a large clone is the earlier version of its load.
 
 **Limit.** A database of storage format 1 that has a schema change before its first image counts as created by its first change.
