@@ -1,16 +1,17 @@
 package sql_test
 
 import (
-	"context"
+	"fmt"
 	"sync"
-	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
 const cursorSchema = `CREATE TABLE item (id int PRIMARY KEY, price int, notes text); CREATE TABLE other (id int); INSERT INTO other VALUES (1);
@@ -37,19 +38,55 @@ func TestQueryBesideCursorSeesLatestCommits(t *testing.T) {
 	})
 }
 
-// A read at DECLARE could take an update lock, on which blocks with generated cursor names would exclude each other.
-func TestDeclareReadsNoKey(t *testing.T) {
-	node, cluster := startScriptedNode(t, sql.Options{})
-	reader := sqltest.Connect(t, node.CreateDatabase("shop"))
+// A read at DECLARE can take an update lock, on which blocks with generated cursor names would exclude each other.
+func TestDeclarationsOfTwoBlocksLockNoCommonKey(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	name := sqltest.StartNodeWithOptions(t, cluster, sql.Options{}, pgwire.Options{}).CreateDatabase("shop")
+	reader := sqltest.Connect(t, name)
 	reader.Run("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
-	reader.Run("SELECT id FROM item")
-	reader.Run("BEGIN")
-	var hasRead atomic.Bool
-	cluster.addHook("Read", func(context.Context) error { hasRead.Store(true); return nil })
-	reader.Run("DECLARE items CURSOR FOR SELECT id FROM item")
-	require.False(t, hasRead.Load())
-	require.Equal(t, "1", reader.Run("FETCH ALL FROM items"))
-	require.True(t, hasRead.Load())
+	database, _, _, err := cluster.OpenDatabase(t.Context(), "shop", 0)
+	require.NoError(t, err)
+	lockingSessionIDs := map[string]uint64{}
+	for index := range 2 {
+		block := sqltest.Connect(t, name)
+		block.Run("BEGIN")
+		block.Run(fmt.Sprintf("DECLARE items_%d CURSOR FOR SELECT id FROM item", index))
+		locks, err := database.ListLocks(t.Context())
+		require.NoError(t, err)
+		for _, lock := range locks {
+			if lock.Mode != "Shared" {
+				if sessionID, isLocked := lockingSessionIDs[string(lock.Span.Start)]; isLocked {
+					require.Equal(t, sessionID, lock.SessionID, "%s lock of key %x", lock.Mode, lock.Span.Start)
+				}
+				lockingSessionIDs[string(lock.Span.Start)] = lock.SessionID
+			}
+		}
+		block.Run("COMMIT")
+	}
+}
+
+func TestFirstFetchOutlivesDDL(t *testing.T) {
+	for _, ddl := range []string{"ALTER TABLE other ADD COLUMN color text", "CREATE INDEX ON other (id)", "TRUNCATE other", "DROP TABLE other"} {
+		t.Run(ddl, func(t *testing.T) {
+			forEachLayout(t, "CREATE TABLE other (id int); INSERT INTO other VALUES (1)", func(t *testing.T, reader, migrator *sqltest.Connection) {
+				reader.Run("BEGIN")
+				reader.Run("DECLARE items CURSOR FOR SELECT id FROM other")
+				migrator.Run(ddl)
+				require.Equal(t, "1", reader.Run("FETCH ALL FROM items"))
+				reader.Run("COMMIT")
+			})
+		})
+	}
+}
+
+func TestLaterFetchOutlivesDDL(t *testing.T) {
+	forEachLayout(t, cursorSchema, func(t *testing.T, reader, migrator *sqltest.Connection) {
+		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT concat_ws('|', id, price, length(notes)) FROM item ORDER BY id; FETCH 1 FROM items")
+		migrator.Run("ALTER TABLE item ALTER price TYPE text USING 'free'")
+		reader.Run("MOVE 4998 FROM items")
+		require.Equal(t, "5000|1|1000", reader.Run("FETCH ALL FROM items"))
+		require.Equal(t, "40001", reader.TryRun("UPDATE other SET id = 2"))
+	})
 }
 
 func TestCursorsBesideTransfersAreSerializable(t *testing.T) {

@@ -16,7 +16,8 @@ And a holder that had already idled for 30 s ended with `25P03` before the coord
 **Cost.** One request per 256 locks, and two more, after a wait of 5 s. A bulk write without a duplicate also waits those 5 s for a holder that has idled for 30 s.
 
 **Behind a span.** If the holder's own lock covers a span, its heartbeats [tell whether it has written the key](escalated-row-locks.md), which test/bugs/history/insert_behind_bulk_duplicate_gets_55P03 checks.
-A bulk write behind another bulk write still gets `55P03`, because neither node has both sets of keys.
+A bulk write behind another bulk write still gets `55P03`, because neither node has both sets of keys. The expected failure is test/bugs/transactions/bulk_insert_behind_bulk_duplicate_gets_55P03.
+Asking the holder about a sample of the keys was considered and not built: it would miss a duplicate outside the sample.
 
 **Tests.** `TestBulkInsertWaitsOnlyForTheIdleHolderOfADuplicate`, `TestBulkWriteTerminatesAnIdleHolderOnlyAfterCheckingItsKeys`, and in test/bugs/history
 bulk_insert_behind_duplicate_gets_55P03, bulk_insert_behind_many_locks_gets_55P03 and bulk_insert_terminates_holder_of_duplicate.

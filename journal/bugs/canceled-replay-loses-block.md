@@ -16,6 +16,7 @@ of a query of several statements is canceled. Replaying at `ROLLBACK TO` was rej
 
 **Open.** test/bugs/clients/commit_after_interrupted_replay_gets_40001 shows that error, and is expected to fail. Once a row that the client has seen has changed, no serial order has the block's writes. Preventing the change would need the locks of
 statements that the replay has not reached, and a deadlock's victim must release exactly those. Finishing the replay before the `57014` would ignore the timeout. Neither was tried.
+A block without writes could commit at its old snapshot, but the replay has also rewound its settings and other session state, which only its end restores.
 
 **What remains.** The block is lost as before if it has a suspended portal, which the replay may have rewound, or if a second retry of several statements has replaced them in the record.
 

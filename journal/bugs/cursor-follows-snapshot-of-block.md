@@ -11,7 +11,11 @@ and that its first write got `40001`. That broke a guarantee, so it was undone.
 It also made `DECLARE` read one unused key, to take the locks of its catalog records. The reads of a new statement take update locks, so blocks with generated cursor names excluded each other on that key:
 21 blocks/s in place of 150, as an independent tester (a model) showed. That was undone too.
 
-**Tests.** `TestDeclareReadsNoKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
+**Fix of the `40001`.** A `DECLARE` that is its block's first read reads an unused key of its own. That takes the catalog locks and a snapshot.
+Once DDL had passed an idle block, every later `FETCH` got `40001` too, because it verified the latest schema. It now keeps the schema of its snapshot, as a query does.
+Such a `DECLARE` waits for admission, and for running DDL on its tables. A portal that is bound but not executed still takes no lock in a block without reads.
+
+**Tests.** `TestFirstFetchOutlivesDDL`, `TestLaterFetchOutlivesDDL`, test/bugs/history/ddl_passes_declared_cursor, `TestDeclarationsOfTwoBlocksLockNoCommonKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
 test/bugs/transactions/blocks_with_generated_cursor_names_run_serially and test/bugs/clients/query_beside_cursor_misses_acknowledged_commit.
 
 ## Open
@@ -21,5 +25,3 @@ test/bugs/clients/cursor_returns_rows_committed_after_it_opened and cursor_of_wr
 
 A block's other queries and its commit use the latest version, so its cursor cannot return older rows. The block would have to fail after any change of an unread row, or to lock all of them when the cursor opens. For a join or an index scan, that means
 whole tables or computing the whole result. Neither has been implemented: the first fails batch jobs on a busy table, and the second stops that table's writers until the job ends.
-
-`DECLARE` takes no lock, so DDL can fail the first `FETCH`. The expected failure is test/bugs/history/ddl_passes_declared_cursor.

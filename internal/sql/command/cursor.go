@@ -63,6 +63,9 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 			return err
 		}
 	}
+	if err := e.Runner.TakeCursorSnapshot(); err != nil {
+		return err
+	}
 	if err := e.prepareFetch(); err != nil {
 		return err
 	}

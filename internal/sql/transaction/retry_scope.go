@@ -1,6 +1,8 @@
 package transaction
 
 import (
+	"errors"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -116,6 +118,14 @@ func (r *Runner) PrepareFetch() error {
 	r.BeginQuery()
 	if r.retryScope.isRetryable() && r.execution == executingForClient {
 		r.storage.enableSchemaAdoption()
+	}
+	err := r.PrepareIrreversible()
+	if !errors.Is(err, kv.ErrSchemaChanged) || !r.storage.isInteractive || !r.storage.hasRead || !r.HasOnlyRead() || r.record.canReplay() {
+		return err
+	}
+	// A read lets a block that has lost its locks keep the schema of its snapshot, as it would for the cursor's rows.
+	if err := r.storage.readUnusedKey(); err != nil {
+		return err
 	}
 	return r.PrepareIrreversible()
 }

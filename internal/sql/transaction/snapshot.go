@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -13,7 +15,7 @@ import (
 // A block that only reads keeps its first snapshot, and the catalog that storage has verified with it. Any other transaction
 // advances both together.
 
-// unusedKey is in the home range, and is never written.
+// unusedKey is in the home range. No key with this prefix is ever written.
 var unusedKey = binary.BigEndian.AppendUint32(keys.AppendIndexID(nil, keys.CatalogIndexID), math.MaxUint32)
 
 // schemaPolicy implements kv.SchemaPolicy.
@@ -71,6 +73,22 @@ func (t *storageTxn) takePinnedSnapshot() error {
 		return nil
 	}
 	_, err := t.Read(t.runner.environment.StatementContext, []kv.Read{{Start: unusedKey}}, kv.ReadOptions{})
+	return err
+}
+
+// TakeCursorSnapshot follows the planning of a cursor. A block's first read locks its catalog records, and gives it the snapshot at
+// which it outlives DDL once it has lost those locks.
+func (r *Runner) TakeCursorSnapshot() error {
+	if !r.storage.isInteractive || r.storage.hasRead || r.transaction.isSnapshotOnly || len(r.catalogReads.oids) == 0 {
+		return nil
+	}
+	return r.storage.readUnusedKey()
+}
+
+// readUnusedKey has the effects of a query's read. That can take an update lock, so no two blocks use the same key.
+func (t *storageTxn) readUnusedKey() error {
+	key := binary.BigEndian.AppendUint64(slices.Clip(unusedKey), rand.Uint64())
+	_, err := t.Read(t.runner.environment.StatementContext, []kv.Read{{Start: key}}, kv.ReadOptions{})
 	return err
 }
 
