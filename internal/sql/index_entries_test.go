@@ -174,6 +174,7 @@ func TestUnbatchedWritesScanEntryLists(t *testing.T) {
 	for statement, maxRoundTripCount := range map[string]int{
 		"UPDATE item SET name = change_name(name)":                                                                              1000,
 		"UPDATE item SET id = id - 100000, name = change_name(name)":                                                            1000,
+		"INSERT INTO item SELECT * FROM item ORDER BY id DESC ON CONFLICT (id) DO UPDATE SET name = change_name(item.name)":     6000,
 		"UPDATE item SET name = change_name(other.name) FROM (SELECT * FROM item ORDER BY name) other WHERE item.id = other.id": 20000,
 	} {
 		require.Less(t, countRoundTrips(t, session, statement), maxRoundTripCount, statement)

@@ -9,6 +9,7 @@ With one foreign key, `modifyChildren` handles the children of all parents under
 written.
 
 **Fix.** If the child has a `BEFORE` row trigger, the action runs for one parent after the other. The children are still read together, and read again only if a trigger has changed one.
-An independent tester (a model) then showed that a child which a trigger inserts while keys shift stayed under another parent, as on 063643c6. The action of an update now searches again once a trigger has had an effect, with one request for each key.
+An independent tester (a model) then showed that a child which a trigger inserts while keys shift stayed under another parent, as on 063643c6. The action of an update now searches again once a trigger has written the child's table, with one request for each key.
+Doing so after any trigger's call exceeded the default burst with a plain `updated_at` trigger, as another tester showed (test/bugs/sql/update_cascade_with_trigger_exceeds_budget).
 
 **Tests.** `TestSQL/dml/deferred_order`, test/bugs/sql/cascade_of_several_parents_gets_27000 and cascade_misses_child_of_trigger.

@@ -11,3 +11,8 @@
 **Cost.** One copy of each result, and of the parameters of such a cursor.
 
 **Tests.** `TestFunctionResultDoesNotRetainItsSource`, `TestOpenCursorIsChargedForItsParameters`, containment/memoized_result_retains_source_value and containment/cursor_row_retains_source_value.
+
+## Regression
+
+Copying every result below half of its arguments made `document -> 'labels' ->> key` 20 times slower, as an independent tester (a model) showed (test/bugs/sql/nested_jsonb_lookup_exceeds_budget).
+Only a result below 1/32 is copied now. A variable can therefore retain up to 32 times its charge, which only the watchdog bounds.

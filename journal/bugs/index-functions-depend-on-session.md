@@ -38,7 +38,9 @@ Both also happened if a row was written under another value of a setting, and de
 
 An independent tester (a model) showed that the request for each row made a `DELETE` of 20,000 rows exceed the default burst. `UPDATE`, `DELETE`, `MERGE` and cascades now read the lists or hinted entries of a batch together
 (`TestBulkWritesReadOldEntriesInBatches`, test/bugs/sql/function_index_delete_exceeds_budget). Another tester found four statements that cannot read ahead, such as an upsert or one with a volatile call.
-From their 256th row on, those scan 64 lists at a time, which read-locks some of other rows (`TestUnbatchedWritesScanEntryLists`, test/bugs/sql/function_index_write_with_routine_exceeds_budget). Without lists, they still take a request for each row.
+From their 256th row on, those scan 64 lists at a time, which read-locks some of other rows (`TestUnbatchedWritesScanEntryLists`, test/bugs/sql/function_index_write_with_routine_exceeds_budget). A third tester showed that this made the writer of row 501 wait for an upsert of 500, and was useless in descending order
+(test/bugs/transactions/upsert_locks_entry_lists_of_other_rows, test/bugs/sql/descending_upsert_with_function_index_exceeds_budget). A scan now follows the direction of the rows, starts after 2,048 rows if it takes locks, and ends if few rows use it.
+Beyond that size the extra locks remain: an unlocked read could be outdated by the time its row is locked. Without lists, such statements still take a request for each row.
 
 **Rejected.** A search could fetch each row and call the function again, but that leaves the false `23505`. The list could be a field of the row, which saves the read, but `CREATE INDEX` would then rewrite every row.
 

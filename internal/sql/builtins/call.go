@@ -99,12 +99,13 @@ func (ctx *Context) stepArguments(fixedStepCount, size int) error {
 	return ctx.Meter.StepValue(fixedStepCount+size/bytesPerStep, size)
 }
 
-// minDetachedSourceSize is the size of the arguments from which a much smaller result is copied.
-const minDetachedSourceSize = 16 << 10
+// A result is copied if the arguments have minDetachedSourceSize, and minDetachedRatio times its size. A larger one is usually an
+// intermediate value, whose copy for each row would dominate a query.
+const minDetachedSourceSize, minDetachedRatio = 16 << 10, 32
 
 // detachResult copies a result that may be a small part of a large argument, because whoever keeps it is charged only its own size.
 func detachResult(result datum, argumentSize int) datum {
-	if argumentSize >= minDetachedSourceSize && result.GetShallowSize() < argumentSize/2 && result.GetMemorySize() < argumentSize/2 {
+	if argumentSize >= minDetachedSourceSize && result.GetShallowSize() < argumentSize/minDetachedRatio && result.GetMemorySize() < argumentSize/minDetachedRatio {
 		return result.Clone()
 	}
 	return result

@@ -57,8 +57,9 @@ type Environment struct {
 	// SendNotice sends a notice to the client.
 	SendNotice func(*sqlstate.Error)
 
-	domains domainCache
-	calls   callCounters
+	domains     domainCache
+	writeCounts writeCounts
+	calls       callCounters
 	// caller is nil, or the innermost running execution that can call routines.
 	caller *execution
 	// callBatch is nil unless routines are being called speculatively.

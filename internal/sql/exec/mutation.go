@@ -22,6 +22,11 @@ type mutationOperator struct {
 	oldRow, newRow []types.Datum
 }
 
+// writeCounts counts the statements that have started to write each table. Tables can share a counter.
+type writeCounts [31]uint32
+
+func (c *writeCounts) find(tableOID catalog.OID) *uint32 { return &c[int(tableOID)%len(c)] }
+
 func (e *execution) buildMutation(node plan.Node) operator {
 	if insert, isInsert := node.(*plan.Insert); isInsert {
 		return e.buildInsert(insert)
@@ -70,6 +75,7 @@ func (o *mutationOperator) start() (err error) {
 	if primary := o.base.Target.Table.Primary; primary != nil {
 		e.environment.Txn.AnnounceInsert(primary.ID)
 	}
+	*e.environment.writeCounts.find(o.base.Target.Table.OID)++
 	o.writer.operator = o
 	o.writer.isIsolated = len(e.statement.Writers) == 0 && !e.statement.CallsUserFunctions
 	for _, event := range o.events {

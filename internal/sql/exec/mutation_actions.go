@@ -83,11 +83,12 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 			return err
 		}
 	}
-	effectCount := q.environment.calls.effectCount
+	writeCounts := q.environment.writeCounts
 	for _, search := range searches {
 		// An earlier action may have changed, moved or deleted some of the children. Its trigger may have added one, whose own
 		// check passes if another parent has taken over the key.
-		mayHaveNewChild := !search.isDelete && q.environment.calls.effectCount != effectCount
+		childOID := search.reference.Child.OID
+		mayHaveNewChild := !search.isDelete && *q.environment.writeCounts.find(childOID) != *writeCounts.find(childOID)
 		isOutdated := func(child childRow) bool { return q.environment.Txn.IsWrittenSince(child.key, search.readAt) }
 		if mayHaveNewChild || slices.ContainsFunc(search.children, isOutdated) {
 			if err := q.findChildren(search); err != nil {

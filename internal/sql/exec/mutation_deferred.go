@@ -67,29 +67,35 @@ func (d *DeferredChecks) Flush(environment *Environment) error {
 }
 
 // runDeferredEvents has the outcome of running events in their order. It first tries all checks in one batch, because a trigger
-// that invalidates one queues a check of its own.
+// that invalidates one queues a check of its own. After a violation, it runs each half of events in that way.
 func runDeferredEvents(environment *Environment, events []deferredEvent) error {
 	ctx, txn := environment.StatementContext, environment.Txn
 	calls, checks := splitBy(events, func(event deferredEvent) bool { return event.call != nil })
-	if len(calls) == 0 || len(checks) == 0 {
-		return runEventsInOrder(environment, events)
+	if len(calls) == 0 {
+		return runCheckEvents(environment, checks)
+	} else if len(checks) == 0 {
+		return runCallEvents(environment, calls)
 	}
 	// A violation of an earlier statement must not be taken for one of checks.
 	if err := txn.Check(ctx); err != nil {
 		return err
 	}
 	savepoint := txn.Savepoint()
-	err := runEventsInOrder(environment, checks)
+	err := runCheckEvents(environment, checks)
 	if err == nil {
 		err = txn.Check(ctx)
 	}
 	if err == nil {
-		return runEventsInOrder(environment, calls)
+		return runCallEvents(environment, calls)
 	} else if sqlstate.Convert(err).Code[:2] != "23" {
 		return err
 	}
 	txn.RollbackTo(savepoint)
-	return runEventsInOrder(environment, dropRepeatedKeyChecks(events))
+	events = dropRepeatedKeyChecks(events)
+	if err := runDeferredEvents(environment, events[:len(events)/2]); err != nil {
+		return err
+	}
+	return runDeferredEvents(environment, events[len(events)/2:])
 }
 
 // dropRepeatedKeyChecks keeps only the last check of each key, because PostgreSQL queues none for the first row that has a key.
@@ -109,40 +115,33 @@ func dropRepeatedKeyChecks(events []deferredEvent) (kept []deferredEvent) {
 	return kept
 }
 
-// runEventsInOrder batches the checks between two triggers.
-func runEventsInOrder(environment *Environment, events []deferredEvent) error {
+func runCheckEvents(environment *Environment, events []deferredEvent) error {
 	var checks []deferredCheck
 	var keyChecks []keyCheck
-	runChecks := func() error {
-		defer func() { checks, keyChecks = nil, nil }()
-		if err := verifyKeys(environment, keyChecks); err != nil {
-			return err
-		}
-		return runDeferredChecks(environment, checks)
-	}
 	for _, event := range events {
-		switch {
-		case event.check != nil:
+		if event.check != nil {
 			checks = append(checks, *event.check)
-		case event.keyCheck != nil:
+		} else {
 			keyChecks = append(keyChecks, *event.keyCheck)
-		default:
-			if err := runChecks(); err != nil {
-				return err
-			}
-			if err := runDeferredCall(environment, *event.call); err != nil {
-				return err
-			}
 		}
 	}
-	return runChecks()
+	if err := verifyKeys(environment, keyChecks); err != nil {
+		return err
+	}
+	return runDeferredChecks(environment, checks)
 }
 
-func runDeferredCall(environment *Environment, call TriggerCall) (err error) {
-	if current := environment.Catalog.GetTable(call.Table.OID); current != nil && current.GetTrigger(call.Trigger.OID) != nil {
-		_, err = environment.Triggers.CallTrigger(environment, call)
+func runCallEvents(environment *Environment, events []deferredEvent) error {
+	for _, event := range events {
+		current := environment.Catalog.GetTable(event.call.Table.OID)
+		if current == nil || current.GetTrigger(event.call.Trigger.OID) == nil {
+			continue
+		}
+		if _, err := environment.Triggers.CallTrigger(environment, *event.call); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 func (d *DeferredChecks) isEventDeferred(event deferredEvent) bool {

@@ -343,7 +343,7 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 	}
 	w.recordRowChange(old.key)
 	mayHavePendingCheck := len(w.target.Outbound) > 0 && w.environment.Txn.IsWrittenSince(old.key, 1)
-	w.rows.FollowingRows = old.following
+	w.rows.FollowingRows, w.rows.LocksReads = old.following, w.environment.Txn.LocksReads()
 	rowKey, err := w.rows.UpdateRow(w.environment.StatementContext, w.environment.Txn, old.key, old.values, row)
 	if err != nil {
 		return false, err
@@ -381,7 +381,7 @@ func (w *tableWriter) deleteRow(old storedRow) (bool, error) {
 		return false, err
 	}
 	w.recordRowChange(old.key)
-	w.rows.FollowingRows = old.following
+	w.rows.FollowingRows, w.rows.LocksReads = old.following, w.environment.Txn.LocksReads()
 	if err := w.rows.DeleteRow(w.environment.StatementContext, w.environment.Txn, old.key, old.values); err != nil {
 		return false, err
 	}

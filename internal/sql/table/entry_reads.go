@@ -45,9 +45,30 @@ func (p *prefetchedValues) discard(meter *admission.Meter) {
 	*p = prefetchedValues{}
 }
 
+// prefetchUsage decides when a statement scans entry lists.
+type prefetchUsage struct {
+	rowCount, missCount, scanCount int
+	lastMissedKey                  string
+}
+
+// recordMiss follows a row whose key has not been prefetched. A scan reads the lists of other rows, which makes their writers
+// wait if locksReads is set. So scans start only once single reads threaten the budget, and end if few rows use them.
+func (u *prefetchUsage) recordMiss(key string, locksReads bool) (isDescending, shouldScan bool) {
+	const minMissCount, minLockingMissCount, maxUnusedScanCount = 256, 2048, 128
+	u.missCount++
+	isDescending, u.lastMissedKey = key < u.lastMissedKey, key
+	shouldScan = (u.missCount >= minLockingMissCount || u.missCount >= minMissCount && !locksReads) &&
+		u.scanCount < maxUnusedScanCount+(u.rowCount-u.missCount)/2
+	if shouldScan {
+		u.scanCount++
+	}
+	return isDescending, shouldScan
+}
+
 // readEntryValues returns the value of each of entryKeys, or nil if it is absent.
 func (w *Writer) readEntryValues(ctx context.Context, txn kv.Rows, e *IndexEncoder, entryKeys ...string) ([][]byte, error) {
 	prefetched := &e.finder.prefetched
+	e.finder.usage.rowCount++
 	if slices.ContainsFunc(entryKeys, func(key string) bool { return !prefetched.contains(key) }) {
 		if err := w.prefetchEntryValues(ctx, txn, e, entryKeys); err != nil {
 			return nil, err
@@ -64,17 +85,17 @@ func (w *Writer) readEntryValues(ctx context.Context, txn kv.Rows, e *IndexEncod
 }
 
 // prefetchEntryValues reads entryKeys with the keys that e will need for w.FollowingRows. Without those, a long statement reads the
-// next entry lists in key order. That locks some of other rows, so a short statement prefetches nothing.
+// neighboring entry lists.
 func (w *Writer) prefetchEntryValues(ctx context.Context, txn kv.Rows, e *IndexEncoder, entryKeys []string) error {
-	const minMissCount = 256
 	followingKeys, err := w.listFollowingKeys(e)
 	if err != nil {
 		return err
 	} else if len(followingKeys) == 0 {
-		if e.finder.missCount++; e.finder.missCount < minMissCount || e.Index.EntryListID == 0 {
+		isDescending, shouldScan := e.finder.usage.recordMiss(entryKeys[0], w.LocksReads)
+		if !shouldScan || e.Index.EntryListID == 0 {
 			return nil
 		}
-		return e.finder.prefetched.scanFrom(ctx, txn, w.meter, []byte(entryKeys[0]))
+		return e.finder.prefetched.scanFrom(ctx, txn, w.meter, []byte(entryKeys[0]), isDescending)
 	}
 	prefetched, readKeys := &e.finder.prefetched, slices.Concat(entryKeys, followingKeys)
 	prefetched.discard(w.meter)
@@ -110,27 +131,33 @@ func (w *Writer) listFollowingKeys(e *IndexEncoder) (entryKeys []string, err err
 	return entryKeys, nil
 }
 
-// scanFrom adds the entry lists from start on. It keeps earlier ones, because rows can come in any order.
-func (p *prefetchedValues) scanFrom(ctx context.Context, txn kv.Rows, meter *admission.Meter, start []byte) error {
+// scanFrom adds the entry lists from key on, in the given direction. It keeps earlier ones, because rows can come in any order.
+func (p *prefetchedValues) scanFrom(ctx context.Context, txn kv.Rows, meter *admission.Meter, key []byte, isDescending bool) error {
 	const listCount, maxKeptSize = 64, 8 << 20
 	if p.values == nil || p.chargedSize > maxKeptSize {
 		p.discard(meter)
 		p.values, p.readAt = map[string][]byte{}, txn.Savepoint()
 	}
-	read := kv.Read{Start: start, End: keys.MakeIndexEnd(start), Limit: listCount}
-	results, err := txn.Read(ctx, []kv.Read{read}, kv.ReadOptions{})
-	if err != nil || len(results[0].Pairs) == 0 && read.Advance(results[0]) {
+	span := keys.MakeEnclosingIndexSpan(key)
+	if isDescending {
+		span.End = slices.Concat(key, []byte{0})
+	} else {
+		span.Start = key
+	}
+	results, err := txn.Read(ctx, []kv.Read{{Start: span.Start, End: span.End, Limit: listCount, Reverse: isDescending}}, kv.ReadOptions{})
+	if err != nil || len(results[0].Pairs) == 0 && results[0].Resume != nil {
 		return err
 	}
-	p.scanned = keys.Span{}
-	end := read.End
 	for _, pair := range results[0].Pairs {
 		if err := p.add(meter, string(pair.Key), slices.Clone(pair.Value)); err != nil {
 			return err
+		} else if isDescending {
+			span.Start = slices.Clone(pair.Key)
+		} else {
+			span.End = slices.Concat(pair.Key, []byte{0})
 		}
-		end = slices.Concat(pair.Key, []byte{0})
 	}
-	p.scanned = keys.Span{Start: start, End: end}
+	p.scanned = span
 	return nil
 }
 

@@ -41,8 +41,7 @@ type entryFinder struct {
 	// foundList is the entry list that they come from, or nil.
 	foundList  []byte
 	prefetched prefetchedValues
-	// missCount is the number of the statement's rows whose keys were not prefetched with those of an earlier one.
-	missCount int
+	usage      prefetchUsage
 }
 
 // newEntryFinder returns nil if every expression of index is reliable.

@@ -30,6 +30,8 @@ type WriterOptions struct {
 type Writer struct {
 	// FollowingRows, if set, are the rows that the statement probably changes after that of the next UpdateRow or DeleteRow.
 	FollowingRows StoredRows
+	// LocksReads is kv.Locks.LocksReads for that call.
+	LocksReads bool
 
 	options WriterOptions // Immutable, because a pending condition's error reads it after the writer is reused.
 	viewer  Viewer
@@ -88,7 +90,7 @@ func (w *Writer) SetSession(viewer Viewer, meter *admission.Meter) {
 		if finder := encoder.finder; finder != nil {
 			finder.discardScan(w.meter)
 			finder.prefetched.discard(w.meter)
-			finder.hasScanned, finder.foundKeys, finder.foundList, finder.missCount = false, nil, nil, 0
+			finder.hasScanned, finder.foundKeys, finder.foundList, finder.usage = false, nil, nil, prefetchUsage{}
 		}
 	}
 	w.viewer, w.meter, w.FollowingRows = viewer, meter, nil
