@@ -12,7 +12,7 @@ The backup is asynchronous, and promises a lag of at most 10 s. Four waits prote
 | commit_with_repeated_upload_is_late | A former leader abandoned its upload, so frequent moves starved it |
 | commit_behind_validation_is_late | Commits waited only from a lag of 8.5 s, when the earlier ones were already acknowledged |
 | bulk_updates_exceed_backup_lag | The age limit ignored the time that the export would still take |
-| commit_after_link_slows_is_late | Nothing can know it at the acknowledgment |
+| commit_after_link_slows_is_late | The last measured rate was trusted at any age and any value |
 
 ## Decision
 
@@ -37,7 +37,7 @@ no longer judges sizes; it waits when the reply says so.
 
 ## Measurements
 
-Five of the six cases pass, and the last fails as before. bulk_updates_exceed_backup_lag also passed its one run before the change, with 8.8 s lost; afterwards it lost 7.4, 6.3, 6.6 and 6.2 s.
+Five of the six cases pass, and the last was [fixed later](bugs/outdated-link-rate-acknowledges-large-commits.md). bulk_updates_exceed_backup_lag also passed its one run before the change, with 8.8 s lost; afterwards it lost 7.4, 6.3, 6.6 and 6.2 s.
 
 16 pgbench clients inserted rows of 512 bytes into one database for 10 s, alternately before and after, on four cores of a busy machine. That is a backlog far above the exemption. No difference exceeds the noise.
 

@@ -142,6 +142,13 @@ func (f *fixture) GetUploadRate() int64 {
 	return cmp.Or(f.uploadRate.Load(), f.uploader.Load().GetUploadRate())
 }
 
+func (f *fixture) GetTrustedUploadRate() int64 {
+	if f.isUploaderStopped.Load() || f.uploadRate.Load() != 0 {
+		return f.GetUploadRate()
+	}
+	return f.uploader.Load().GetTrustedUploadRate()
+}
+
 func (f *fixture) RequestRateProbe() { f.uploader.Load().RequestRateProbe() }
 
 func (f *fixture) IsOtherStore(storeID uint64) bool { return f.uploader.Load().IsOtherStore(storeID) }

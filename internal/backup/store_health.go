@@ -33,7 +33,19 @@ const (
 	// An object from minMeasuredSize on shows the rate of the link. Latency dominates one from minBoundingSize on, which shows a lower
 	// bound. A smaller one may fit in the burst of a rate limiter.
 	minMeasuredSize, minBoundingSize = 1 << 20, 8 << 10
+	// maxTrustedUploadRate allows for a slowdown of the link that no upload has shown yet, in bytes per second.
+	maxTrustedUploadRate = 2 << 20
+	// rateExpiryTime is the age at which a measurement no longer counts for GetTrustedUploadRate. A probe may then repeat it.
+	rateExpiryTime = rateProbeInterval
 )
+
+// rateMeasurement is a lower bound of the link's rate at endTime.
+type rateMeasurement struct {
+	bytesPerSecond int64
+	endTime        time.Time
+}
+
+func (m *rateMeasurement) isExpired() bool { return time.Since(m.endTime) > rateExpiryTime }
 
 // stallRecord holds the last time at which a request to the store had made no progress for stallTime, and delayTime for suspectedStallTime.
 // progressTime is the last at which a request has sent bytes or got a response. Only a store behind a network link records it.
@@ -112,6 +124,17 @@ func (u *Uploader) isStoreSilent() bool {
 // GetUploadRate returns the measured rate of the link in bytes per second.
 func (u *Uploader) GetUploadRate() int64 { return cmp.Or(u.uploadRate.Load(), initialUploadRate) }
 
+// GetTrustedUploadRate returns the part of GetUploadRate that a recent upload has confirmed, up to maxTrustedUploadRate.
+func (u *Uploader) GetTrustedUploadRate() int64 {
+	rate := int64(initialUploadRate)
+	if last := u.trustedMeasurement.Load(); last != nil && last.isExpired() {
+		u.RequestRateProbe()
+	} else if last != nil {
+		rate = last.bytesPerSecond
+	}
+	return min(rate, u.GetUploadRate())
+}
+
 // IsOtherStore is false until the store has answered. It uses the identities of the next job, since a true result starts an urgent one.
 func (u *Uploader) IsOtherStore(storeID uint64) bool {
 	if untried := u.getUntriedStoreIDs(); untried != nil {
@@ -125,6 +148,11 @@ func (u *Uploader) measureUploadRate(object *objectWriter) {
 	rate := int64(float64(object.size) / max(object.duration, time.Millisecond).Seconds())
 	if object.size >= minMeasuredSize || object.size >= minBoundingSize && rate > u.uploadRate.Load() {
 		u.uploadRate.Store(rate)
+	}
+	rate = max(1, min(rate, maxTrustedUploadRate))
+	last := u.trustedMeasurement.Load()
+	if object.size >= minMeasuredSize || object.size >= minBoundingSize && (last == nil || last.isExpired() || rate >= last.bytesPerSecond) {
+		u.trustedMeasurement.Store(&rateMeasurement{bytesPerSecond: rate, endTime: time.Now()})
 	}
 }
 

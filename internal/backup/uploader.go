@@ -82,6 +82,7 @@ type Uploader struct {
 	// answerTime is the end of the last successful round or else the start, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
 	uploadRate             atomic.Int64
+	trustedMeasurement     atomic.Pointer[rateMeasurement]
 	exported               [writerCount]chan exportedJob
 	pacer                  *rate.Limiter
 	// witnessStallTime is when a witness last reported a recent stall.

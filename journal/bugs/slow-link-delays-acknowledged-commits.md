@@ -22,7 +22,7 @@ It keeps older ones, since repeated moves would otherwise starve the upload, and
 On a slow link, writers stall for the whole upload. A commit above 1 MiB makes one more request.
 
 **What no wait can prevent.** If a link slows down after a commit of N bytes has been acknowledged, that commit needs N divided by the new rate, and a restore, being a prefix, cannot have a later one without it. A slowdown since the last
-measured upload looks the same to the node. Only acknowledging every commit after its upload avoids that, and would stop all writes in an outage. test/bugs/backup/commit_after_link_slows_is_late shows it.
+measured upload looks the same to the node. Only acknowledging every commit after its upload avoids that, and would stop all writes in an outage. test/bugs/backup/commit_below_trusted_link_rate_is_late shows it.
 
 **Not covered.** A link below 1 MB/s counts only through the lag. Images and changes of leader were [covered later](commits-precede-an-unmeasured-upload.md). Large uploads of neighbors can take more of the link than they did at the last measurement.
 
@@ -30,16 +30,16 @@ measured upload looks the same to the node. Only acknowledging every commit afte
 
 ## Open
 
-Only commit_after_link_slows_is_late is still open. [One backpressure rule](../backup-lag.md) has since fixed the other cases below.
+Only commit_below_trusted_link_rate_is_late is still open. [One backpressure rule](../backup-lag.md) and [a trusted rate](outdated-link-rate-acknowledges-large-commits.md) have since fixed the cases below.
 
-**No asynchronous backup can fix it.** Take any run in which a commit is acknowledged before the store has it, and a second run that is identical up to that acknowledgment, in which the link then
+**No asynchronous backup covers every slowdown.** Take any run in which a commit is acknowledged before the store has it, and a second run that is identical up to that acknowledgment, in which the link then
 becomes too slow for the missing bytes. The node cannot distinguish them, so it acknowledges in both. A bound for every link therefore requires an upload before every acknowledgment, which was built and is described below.
-A cap on the trusted rate only moves the threshold. A cap of 1 MB/s would pass this case, fail it again at 300 kB/s, and hold a database that writes 8 MB/s whenever one upload takes 0.5 s. It was not built.
+A cap on the trusted rate only moves the threshold. The cap of 2 MiB/s puts it at 1 MiB/s. The argument concerns a slowdown after the acknowledgment; one before it can be measured, at the cost of a wait.
 This argument does not cover a delay by the same node's uploads of other databases, whose order the node controls, and which [is fixed](later-uploads-overtake-acknowledged-commit.md).
 
 **A second model has checked the argument, and agrees.** It needs only that a commit is acknowledged while N > 0 of its bytes are not in the store: a rate below N / 10 s then makes it late, and nothing before the acknowledgment
 depends on that rate. No later action helps, since the other replicas' links may slow down too, and are lost with the cluster. A variant of the case with one commit of 200 kB and a link that drops to 15 kB/s
-failed in the same way, although such a commit is exempt from every wait. So a cap on unsaved bytes would pass the case only by its numbers. What can be promised is conditional: the forecast allows for half of the measured rate.
+failed in the same way, although such a commit is exempt from every wait. So a cap on unsaved bytes would pass the case only by its numbers. What can be promised is conditional: the forecast allows for half of the measured or the trusted rate.
 
 These cases in test/bugs/backup were expected failures. Two remedies were built, and measured in three alternating runs on a busy machine. Each passed one run of its cases, and was removed.
 

@@ -143,7 +143,10 @@ func (a *attempt) recordUploadLocked(resolvedVersion kv.Version) {
 // estimateUploadDurationLocked returns how long the export and upload of size bytes of the database would take now.
 func (a *attempt) estimateUploadDurationLocked(size int) time.Duration {
 	neighborSize := a.view.backlog.neighborSize + int(a.server.backlog.singlePartSize.Load())
-	seconds := float64(size)/maxExportRate + float64(size+neighborSize)/float64(a.server.config.Backup.GetUploadRate())
+	listener := a.server.config.Backup
+	measuredSeconds := float64(size)/maxExportRate + float64(size+neighborSize)/float64(listener.GetUploadRate())
+	// The trusted rate applies to one database, since it would otherwise cap the throughput of the node.
+	seconds := max(measuredSeconds, float64(size)/float64(listener.GetTrustedUploadRate()))
 	return time.Duration(seconds * float64(time.Second))
 }
 

@@ -29,6 +29,8 @@ type BackupListener interface {
 	ExpediteUpload(name string, pendingTime int64) bool
 	// GetUploadRate returns the bytes per second that the link to the store is expected to carry, at least one.
 	GetUploadRate() int64
+	// GetTrustedUploadRate is a positive rate of at most GetUploadRate that allows for a slowdown since the last measurement.
+	GetTrustedUploadRate() int64
 	// RequestRateProbe reports that small commits will soon wait unless GetUploadRate rises.
 	RequestRateProbe()
 	// IsOtherStore reports whether the node's backup store is known not to have the identity storeID.

@@ -30,6 +30,8 @@ func (backupListener) RequestRateProbe() {}
 
 func (backupListener) GetUploadRate() int64 { return 1 << 20 }
 
+func (l backupListener) GetTrustedUploadRate() int64 { return l.GetUploadRate() }
+
 func (backupListener) IsOtherStore(uint64) bool { return false }
 
 func (backupListener) ObserveDeletion(string, kv.Version, message.BackupState) {}
