@@ -34,8 +34,6 @@ const (
 	SpeculativeLockVersion Version = 6
 	// SizedDeletionVersion adds the size of the deleted value to a command's deletions.
 	SizedDeletionVersion Version = 6
-	// JoinAddressVersion adds membership.Member.IsUnmoved.
-	JoinAddressVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -98,8 +98,8 @@ func updatePeerRecords(
 			record = peerRecord{Address: member.Address}
 		}
 		for _, other := range view.Members {
-			// A successor is at the address at which it joined. A reboot may assign the peer's address to any other node.
-			isNew := (other.StartCount == 1 || other.IsUnmoved) && other.NodeID > peer.NodeID && other.NodeID != localID
+			// Only in its first start is a node known to be at the address at which it joined. A reboot may assign it any other.
+			isNew := other.StartCount == 1 && other.NodeID > peer.NodeID && other.NodeID != localID
 			switch {
 			case !other.IsLive || other.NodeID == peer.NodeID || record.IsReplaced || record.IsAddressReused:
 			case other.Address == record.Address:

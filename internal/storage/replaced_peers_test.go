@@ -45,7 +45,6 @@ func TestOnlyANewNodeReplacesAPeer(t *testing.T) {
 	}{
 		"a new node at the peer's address":       {"a", membership.Member{NodeID: 6, Address: "a", StartCount: 1}, true},
 		"a new node at another address":          {"a", membership.Member{NodeID: 6, Address: "d", StartCount: 1}, false},
-		"a new node that has restarted there":    {"a", membership.Member{NodeID: 6, Address: "a", StartCount: 2, IsUnmoved: true}, true},
 		"a moved node that shares no range":      {"a", membership.Member{NodeID: 6, Address: "a", StartCount: 2}, false},
 		"a new node, and no recorded address":    {"", membership.Member{NodeID: 6, Address: "a", StartCount: 1}, true},
 		"an older node, and no recorded address": {"", membership.Member{NodeID: 6, Address: "a", StartCount: 2}, false},

@@ -45,10 +45,12 @@ The local node is now no successor (test/bugs/replication/restored_volume_takes_
 | A node waited for a peer that had been drained and stopped while the node was down (test/bugs/replication/rebooted_node_awaits_drained_peer). | It suffices to hear the voters of newer descriptors that cover the replica's keys, if another voter has applied each. |
 
 A presumed successor ends only the wait of a confirmed disk, which 063643c6 served without any successor. A rolled-back volume with an outdated confirmation still votes if an empty node runs at the intact peer's address:
-two of three disks have then lost the commits, as far as any node can tell.
+two of three disks have then lost the commits, as far as any node can tell. A node that sees a successor only after that one has restarted keeps waiting. No message changes.
 The tests are `TestOnlyANewNodeReplacesAPeer`, `TestPresumedReplacementEndsTheWaitOnlyOfAConfirmedDisk` and `TestRemountedVolumeDoesNotWaitForARemovedPeer`.
 
-**A fault of the fourth version,** found by an independent tester (a model). A node that saw a successor only after that one had restarted waited without end
-(test/bugs/replication/rebooted_node_awaits_restarted_successor). Each node now stores the address at which it joined, and from cluster version 6 on gossips whether it has had it in every start.
-Counting every later node at the peer's address as a presumed successor was rejected, because a moved node would again end the wait of a rolled-back volume.
-The wait remains beside a successor that has joined under 063643c6 or last restarted before the finalization; `--accept-old-disk` ends it.
+## Open
+
+A node that sees a successor only after that one has restarted waits without end, which 063643c6 did not. An independent tester (a model) found it (the expected failure test/bugs/replication/rebooted_node_awaits_restarted_successor).
+
+**Attempt, undone.** b6a51776 counted a node that has kept the address at which it joined. Another tester lost commits with it: such a node can have joined before the peer moved to that address, so a rolled-back volume voted
+(test/bugs/replication/returning_node_counts_as_successor). Counting every later node at the address has the same fault. What remains to try is to store the highest node ID that existed when the peer was last seen, and to require a higher one.
