@@ -17,7 +17,7 @@ The same holds for deferred triggers in a commit without writes, and for a batch
 so the meter never reached `ReportThreshold`, and home admitted the reads as cheap work. A running statement now keeps its cost in the meter, and at that threshold reads at home instead of checking.
 The confirmations without a read are ordinary requests, which carry the total.
 
-**Cost.** One round trip each for `SET ROLE`, for a `SELECT` of `set_config` calls in a block, for a write of a temporary table, and for a later statement of a message that reads nothing. The first read of each such later statement is confirmed by a voter.
+**Cost.** One round trip each for `SET ROLE`, for a `SELECT` of `set_config` calls in a block, for a write of a temporary table, and for a later statement of a message that reads nothing, unless it is a [constant query after another](constant-queries-cost-round-trips.md). The first read of each such later statement is confirmed by a voter.
 A statement whose routines read needs one more round trip at its end, or one freshness check for each of their queries: a tester measured 120 ms instead of 5 ms for 1,000 cached calls.
 
 **Tests.** internal/readcache/confirmation_test.go, where `TestLoopOfCachedReadsIsRefusedBeyondBurst` covers the regression. In test/bugs: containment/cached_reads_escape_burst, history/temporary_write_returns_deleted_data, history/write_without_stored_row_uses_old_schema, history/set_role_uses_old_catalog,

@@ -152,6 +152,12 @@ type Statement struct {
 	Recompilation *Recompilation // Nil unless measurements could give another plan.
 }
 
+// IsConstant reports whether s is a query that applies only immutable built-in functions to its literals and parameters.
+func (s *Statement) IsConstant() bool {
+	return s.Query != nil && s.Query.From == nil && s.Explain == nil && s.Volatility == builtins.Immutable &&
+		len(s.Tables)+len(s.TypeDefinerOIDs) == 0 && !s.CallsUserFunctions
+}
+
 // GetMemorySize estimates the heap bytes that the statement retains.
 func (s *Statement) GetMemorySize() int {
 	const baseSize, exprSize, registerSize = 2048, 320, 320

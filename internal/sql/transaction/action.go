@@ -38,18 +38,31 @@ func (r *Runner) ResumePortal(p *portal.Portal, options portal.Options) error {
 func (r *Runner) runStatement(execute func(Executor, *portal.Portal, portal.Options) error, p *portal.Portal, options portal.Options) (err error) {
 	defer func() { r.executor.EndExecution(p, err) }()
 	r.Verifier.expireConfirmation()
+	followsConstantQuery := r.retryScope.followsConstantQuery
+	r.retryScope.followsConstantQuery = false
 	if err := execute(r.executor, p, options); err != nil {
 		return err
 	}
 	commits := (options.IsLast || p.Statement.IsDiscardAll()) && r.transaction.state == stateImplicit
-	if err = r.Verifier.verifyStatement(p, commits); err == nil && commits {
+	isConstant := !commits && r.isConstantQuery(p)
+	if !isConstant || !followsConstantQuery {
+		err = r.Verifier.verifyStatement(p, commits)
+	}
+	if err == nil && commits {
 		err = r.Commit()
 	}
 	if err == nil {
+		r.retryScope.followsConstantQuery = isConstant
 		r.executor.DeliverResult(p)
 		r.storage.disableSchemaAdoption()
 	}
 	return err
+}
+
+// isConstantQuery reports whether p has run for the client, in the first attempt of a retry scope, as a query of its arguments alone.
+func (r *Runner) isConstantQuery(p *portal.Portal) bool {
+	return r.execution == executingForClient && r.retryScope.isOpen() && !r.retryScope.isRestarted &&
+		p.Statement.Command == "SELECT" && p.Compiled != nil && p.Compiled.IsConstant()
 }
 
 // RunMessage is Run for an action without a portal. If the block can outlive its error, which may show that an object does not

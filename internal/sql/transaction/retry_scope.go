@@ -28,7 +28,10 @@ type retryScope struct {
 	isStatementReadOnly, isStatementLast bool
 	// mustRunAlone is set once a batch has refused the statement.
 	mustRunAlone bool
-	start        Checkpoint
+	// followsConstantQuery is set if the last statement was a verified constant query, and no message has arrived since. A further
+	// such query needs no verification: the client sent it before home's reply, and it would have had the same result at that time.
+	followsConstantQuery bool
+	start                Checkpoint
 	// sequenceChanges outlive a retry.
 	sequenceChanges sequenceChanges
 	// firstStepIndex is the index in the record of the retry scope's first step, and retainedSize the memory of its portals.
@@ -142,6 +145,7 @@ func (r *Runner) PrepareIrreversible() error {
 func (r *Runner) RecordInput() {
 	r.Session.restoreCatalog()
 	r.Verifier.expireConfirmation()
+	r.retryScope.followsConstantQuery = false
 }
 
 // reservePlan reports whether the retry scope could be charged for the plan of p, which it retains.
