@@ -3,6 +3,7 @@ package admission
 import (
 	"cmp"
 	"container/heap"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -82,9 +83,12 @@ type gateState struct {
 	// endedCost is the cost of the admitted statements that service does not include yet. gate.mutex guards the rest.
 	endedCost atomic.Int64
 	service   Cost
-	waiters   []gateWaiter
-	isListed  bool
+	// laterWaiters have noDeadline. They take turns with waiters, so that neither kind waits for the other's whole queue.
+	waiters, laterWaiters []gateWaiter
+	isLaterTurn, isListed bool
 }
+
+func (s *gateState) countWaiters() int { return len(s.waiters) + len(s.laterWaiters) }
 
 // SetAutoscaled says whether the tenant is at LevelAutoscaled.
 func (s *Share) SetAutoscaled(isAutoscaled bool) {
@@ -120,6 +124,9 @@ type GatedWork interface {
 	// EndGateWait admits or sheds the work. It must not block.
 	EndGateWait(isShed bool)
 }
+
+// noDeadline is the deadline of a later statement of a transaction, which is never shed.
+const noDeadline time.Duration = math.MaxInt64
 
 type gateWaiter struct {
 	work GatedWork
@@ -169,7 +176,11 @@ func (g *gate) enqueue(share *Share, work GatedWork, deadline time.Duration) boo
 }
 
 func (g *gate) addWaiterLocked(state *gateState, work GatedWork, deadline time.Duration) {
-	state.waiters = append(state.waiters, gateWaiter{work, deadline, g.round})
+	queue := &state.waiters
+	if deadline == noDeadline {
+		queue = &state.laterWaiters
+	}
+	*queue = append(*queue, gateWaiter{work, deadline, g.round})
 	if !state.isListed {
 		g.listLocked(state)
 	}
@@ -189,9 +200,10 @@ func (g *gate) withdraw(share *Share, work GatedWork) bool {
 		return false
 	}
 	g.addArrivalsLocked()
-	waiterCount := len(share.gate.waiters)
-	share.gate.waiters = slices.DeleteFunc(share.gate.waiters, func(waiter gateWaiter) bool { return waiter.work == work })
-	return len(share.gate.waiters) < waiterCount
+	state, isWithdrawn := &share.gate, func(waiter gateWaiter) bool { return waiter.work == work }
+	waiterCount := state.countWaiters()
+	state.waiters, state.laterWaiters = slices.DeleteFunc(state.waiters, isWithdrawn), slices.DeleteFunc(state.laterWaiters, isWithdrawn)
+	return state.countWaiters() < waiterCount
 }
 
 func (g *gate) listLocked(state *gateState) {
@@ -232,13 +244,13 @@ func (g *gate) dispatchRound(count int, now time.Duration) (isClosed bool) {
 	for count > 0 && len(g.waiting) > 0 {
 		state := heap.Pop(&g.waiting).(*gateState)
 		state.isListed = false
-		if len(state.waiters) == 0 {
+		if state.countWaiters() == 0 {
 			continue
 		}
-		state.releaseFirst(false)
+		state.admitNext()
 		g.virtualService, count, isClosed = max(g.virtualService, state.service), count-1-int(state.extraWeight.Load()), true
 		state.service += state.weighCost(minGatedCost)
-		if len(state.waiters) > 0 {
+		if state.countWaiters() > 0 {
 			g.listLocked(state)
 		}
 	}
@@ -271,13 +283,21 @@ func (g *gate) handleSaturationLocked(now time.Duration) {
 func (g *gate) shedLocked(now time.Duration) {
 	for _, state := range g.waiting {
 		for len(state.waiters) > 0 && now > state.waiters[0].deadline && g.round-state.waiters[0].round > minShedRoundCount {
-			state.releaseFirst(true)
+			releaseFirst(&state.waiters, true)
 		}
 	}
 }
 
-func (s *gateState) releaseFirst(isShed bool) {
-	released := s.waiters[0].work
-	s.waiters[0], s.waiters = gateWaiter{}, s.waiters[1:]
+func (s *gateState) admitNext() {
+	if s.isLaterTurn = len(s.waiters) == 0 || len(s.laterWaiters) > 0 && !s.isLaterTurn; s.isLaterTurn {
+		releaseFirst(&s.laterWaiters, false)
+	} else {
+		releaseFirst(&s.waiters, false)
+	}
+}
+
+func releaseFirst(queue *[]gateWaiter, isShed bool) {
+	released := (*queue)[0].work
+	(*queue)[0], *queue = gateWaiter{}, (*queue)[1:]
 	released.EndGateWait(isShed)
 }

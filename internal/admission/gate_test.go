@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/clock"
@@ -172,11 +173,37 @@ func TestLaterStatementWaitsAtGateAndIsNeverShed(t *testing.T) {
 			defer meter.Stop()
 			results <- meter.WaitForLaterTurn()
 		}()
-		for _, isShed := range []bool{true, true, false} {
-			synctest.Wait()
-			require.Empty(t, results)
-			share.gate.releaseFirst(isShed)
-		}
+		synctest.Wait()
+		scheduler.gate.round += 2 * minShedRoundCount
+		scheduler.gate.shedLocked(clock.System.Now() + time.Hour)
+		synctest.Wait()
+		require.Empty(t, results)
+		scheduler.gate.dispatchRound(1, clock.System.Now())
 		require.NoError(t, <-results)
+	})
+}
+
+func TestLaterStatementsAlternateWithNewTransactions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		scheduler, share := NewScheduler(clock.System, 1), new(Share)
+		scheduler.gate.isClosed.Store(true)
+		const waiterCount = 10
+		outcomes := make(chan bool, 2*waiterCount)
+		for index := range 2 * waiterCount {
+			go func() {
+				meter, isLater := NewMeter(scheduler, share, nil), index >= waiterCount
+				meter.Start(t.Context())
+				defer meter.Stop()
+				if isLater && meter.WaitForLaterTurn() == nil || !isLater && meter.WaitForTurn() == nil {
+					outcomes <- isLater
+				}
+			}()
+			synctest.Wait()
+		}
+		for index := range 2 * waiterCount {
+			scheduler.gate.dispatchRound(1, clock.System.Now())
+			assert.Equal(t, index%2 == 0, <-outcomes, "admission %d", index)
+			synctest.Wait()
+		}
 	})
 }

@@ -2,7 +2,6 @@ package admission
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -43,14 +42,12 @@ func (m *Meter) WaitForTurn() (err error) {
 
 // WaitForLaterTurn is WaitForTurn for a later statement of a transaction, which is never shed.
 func (m *Meter) WaitForLaterTurn() error {
-	for !m.hasTurn && !m.hasSlot && m.IsSaturated() && m.scheduler.gate.isClosed.Load() {
-		err := m.waitInGateQueue(m.scheduler.clock.Now() + statementQueueTimeout)
-		m.hasTurn = err == nil
-		if !errors.Is(err, errOverloaded) {
-			return err
-		}
+	if m.hasTurn || m.hasSlot || !m.IsSaturated() || !m.scheduler.gate.isClosed.Load() {
+		return nil
 	}
-	return nil
+	err := m.waitInGateQueue(noDeadline)
+	m.hasTurn = err == nil
+	return err
 }
 
 // EndTurn precedes the client's next request.

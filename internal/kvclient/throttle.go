@@ -140,11 +140,24 @@ func (d *database) Charge(cost admission.Cost) {
 // ReportRunningCost implements kv.Database.
 func (d *database) ReportRunningCost(ctx context.Context, stage admission.Stage, cost, statementCost admission.Cost) error {
 	request := &message.Request{Stage: stage, Cost: cost, StatementCost: statementCost}
+	if stage == admission.StageLongCommit {
+		return d.waitForAdmission(ctx, request)
+	}
+	return d.reportCost(ctx, request)
+}
+
+// WaitForExpensiveBudget implements kv.Database.
+func (d *database) WaitForExpensiveBudget(ctx context.Context, cost admission.Cost) error {
+	return d.waitForAdmission(ctx, &message.Request{Stage: admission.StageNew, Cost: cost, StatementCost: admission.MinExpensiveCost})
+}
+
+// waitForAdmission repeats reportCost while the budget refuses request.
+func (d *database) waitForAdmission(ctx context.Context, request *message.Request) error {
 	for {
 		switch err := d.reportCost(ctx, request); {
 		case hasStatus(err, message.StatusTooLarge):
 			return newCommitLimitError("cost more than burst_ru")
-		case stage != admission.StageLongCommit || !sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded):
+		case !sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded):
 			return err
 		}
 		delay := time.Duration(max(d.budget.retryAt.Load(), d.budget.expensiveRefusal.retryAt.Load())) - d.client.runtime.Now()

@@ -41,6 +41,23 @@ func TestCommittingLoopAboveTheBurstFinishes(t *testing.T) {
 	sqltest.Connect(t, createElasticDatabase(t, 20_000)).Run(fmt.Sprintf(committingLoop, 2500))
 }
 
+// insertBatch costs several times the burst of createElasticDatabase, nearly all of it in its commit.
+const insertBatch = "INSERT INTO item SELECT repeat('x', 2000) FROM generate_series(1, 2000); COMMIT;"
+
+func TestRoutineWaitsForTheBudgetOnlyBeforeFurtherStatements(t *testing.T) {
+	for ending, expectedCode := range map[string]string{"": "", "RAISE NOTICE 'imported %', 1 + 1;": "", insertBatch: "57014", "LOOP COMMIT; END LOOP;": "57014"} {
+		t.Run(ending, func(t *testing.T) {
+			t.Parallel()
+			connection := sqltest.Connect(t, createElasticDatabase(t, 1))
+			connection.Run("CREATE TABLE item (description text)")
+			if expectedCode != "" {
+				connection.Run("SET statement_timeout = '3s'")
+			}
+			require.Equal(t, expectedCode, connection.TryRun("DO $$ BEGIN "+insertBatch+ending+" END $$"))
+		})
+	}
+}
+
 func TestPortalBatchesAreHeldToTheBaseRateAndSpareOtherStatements(t *testing.T) {
 	url := createElasticDatabase(t, 1)
 	exporter, reader := sqltest.Connect(t, url), sqltest.Connect(t, url)

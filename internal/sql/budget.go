@@ -37,7 +37,7 @@ func (s *Session) checkBudget() error {
 	return nil
 }
 
-// PaceRoutine admits the next transaction of an expensive routine like a later statement, which holds the routine to the base rate.
+// PaceRoutine delays the next transaction of an expensive routine until the debt is repaid, which holds the routine to the base rate.
 func (c *connection) PaceRoutine() error {
 	c.meter.ClassifyRunningCost()
 	if !c.meter.IsExpensiveInDebt() {
@@ -45,7 +45,7 @@ func (c *connection) PaceRoutine() error {
 	}
 	c.meter.Pause()
 	defer c.meter.Resume()
-	return c.tenant.Storage.ReportRunningCost(c.environment.StatementContext, admission.StageNextStatement, c.meter.TakeUnreportedCost(), admission.MinExpensiveCost)
+	return c.tenant.Storage.WaitForExpensiveBudget(c.environment.StatementContext, c.meter.TakeUnreportedCost())
 }
 
 // PaceActivityQuery lets a throttled app find and cancel its statements, at the rate of its logins.

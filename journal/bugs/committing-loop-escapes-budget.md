@@ -13,7 +13,7 @@ whole CALL as expensive, so `MarkExpensive` empties the ceiling's bucket.
 - `Limiter.MarkExpensive` takes from the bucket of the maximum rate only what the expensive bucket accepts. So work that is charged as expensive but admitted as cheap stays within the sum of both rates.
   One report leaves at most a quarter of that bucket's burst there: without this limit, the commit of one large backfill refused cheap statements.
 - A running statement whose cost is charged as expensive is admitted as expensive, in each of its transactions.
-- While the expensive bucket is in debt, such a routine waits after each `COMMIT` or `ROLLBACK`, as a later statement of a block does.
+- While the expensive bucket is in debt, such a routine [waits before each further transaction](paced-routine-is-refused.md).
 
 Refusing the routine after one burst was not built, because a long backfill in small batches would fail.
 

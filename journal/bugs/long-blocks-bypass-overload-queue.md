@@ -7,7 +7,7 @@
 **Cause.** `Session.checkBudget` (`internal/sql/budget.go`) calls `Meter.WaitForTurn` only for a transaction's first statement, and a statement below 200 us takes no
 slot. The later statements of the blocks fill Go's run queue, which the neighbor passes through several times for each statement. Autoscaling lets them take five processors.
 
-**Fix.** From its 17th statement on, a transaction waits in the overload queue before each statement, and is never shed there.
+**Fix.** From its 17th statement on, a transaction [waits in the overload queue](long-block-starves-in-overload-queue.md) before each statement, and is never shed there.
 
 **Cost.** On a saturated node, a long block holds its locks for longer.
 

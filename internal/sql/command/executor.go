@@ -35,7 +35,7 @@ type Connection interface {
 	CheckBudget() error
 	// PaceActivityQuery replaces CheckBudget for compiler.Statement.IsActivity.
 	PaceActivityQuery()
-	// PaceRoutine follows a COMMIT or a ROLLBACK in a routine.
+	// PaceRoutine precedes the first statement after a COMMIT or a ROLLBACK in a routine.
 	PaceRoutine() error
 	// RecordRepetition attributes the cost of a retry or a replay to an earlier statement than the client is executing.
 	RecordRepetition(repeated *compiler.Statement, cost admission.Cost)
@@ -179,7 +179,7 @@ func (e *Executor) ResumePortal(p *portal.Portal, options portal.Options) error 
 	if err := e.admitStatement(p); err != nil {
 		return err
 	}
-	if err := e.prepareFetch(); err != nil {
+	if err := e.Runner.Verifier.IgnoreExemptRefusal(p, e.prepareFetch()); err != nil {
 		return err
 	}
 	p.HasUndeliveredRows = true

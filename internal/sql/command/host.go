@@ -85,7 +85,9 @@ func (h *host) GrowPlan(entry any, size int) { h.Compiler.GrowRoutine(entry, siz
 func (h *host) GetPlanOptions() plan.Options { return h.Compiler.GetPlanOptions() }
 
 func (h *host) ExecuteUtility(node *pg.Node, arguments exec.Arguments) (tag string, err error) {
-	if err := h.Runner.RecordEffect(transaction.EffectSession); err != nil {
+	if err := h.PaceTransaction(); err != nil {
+		return "", err
+	} else if err := h.Runner.RecordEffect(transaction.EffectSession); err != nil {
 		return "", err
 	}
 	return (*Executor)(h).executeUtility(node, arguments)
@@ -121,14 +123,21 @@ func (h *host) CheckAccessMode(command string, compiled *exec.Statement) error {
 func (h *host) IsInBlock() bool { return h.Runner.IsInAnyBlock() }
 
 func (h *host) EndTransaction(isCommit, isChained bool, loopCursorNames []string) error {
+	if err := h.PaceTransaction(); err != nil {
+		return err
+	}
 	// In a block the call fails, and the cursors of earlier statements must stay as they are.
 	if !h.IsInBlock() {
 		if err := (*Executor)(h).detachRoutineCursors(loopCursorNames); err != nil {
 			return err
 		}
 	}
-	if err := h.Runner.EndRoutineTransaction(isCommit, isChained); err != nil {
-		return err
+	return h.Runner.EndRoutineTransaction(isCommit, isChained)
+}
+
+func (h *host) PaceTransaction() error {
+	if !h.Runner.TakePacingFlag() {
+		return nil
 	}
 	return h.connection.PaceRoutine()
 }

@@ -284,6 +284,9 @@ func (f *frame) getInstanceSize(planned *query) int {
 const stepsPerQuery, stepsPerExpression = 8, 4
 
 func (f *frame) startQuery(planned *query, parameters []types.Datum) (*exec.Cursor, error) {
+	if err := f.runtime.host.PaceTransaction(); err != nil {
+		return nil, err
+	}
 	f.environment.Meter.CountSteps(stepsPerQuery)
 	if planned.Volatility == builtins.Volatile || planned.LocksRows {
 		if err := f.environment.RecordEffect(); err != nil {

@@ -48,7 +48,12 @@ func (v *Verifier) verifyStatement(p *portal.Portal, commits bool) (err error) {
 	default:
 		err = v.Check()
 	}
-	if (p.Statement.ResetsSession() || p.Statement.IsUnlock() && !p.Compiled.CallsUserFunctions) && v.IsRefusalHarmless(err) {
+	return v.IgnoreExemptRefusal(p, err)
+}
+
+// IgnoreExemptRefusal returns err, the result of Check, unless that is a harmless refusal of a portal p that only releases resources.
+func (v *Verifier) IgnoreExemptRefusal(p *portal.Portal, err error) error {
+	if (p.Statement.ResetsSession() || p.Statement.IsUnlock() && p.Compiled != nil && !p.Compiled.CallsUserFunctions) && v.IsRefusalHarmless(err) {
 		return nil
 	}
 	return err
