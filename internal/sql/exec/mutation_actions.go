@@ -98,6 +98,9 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 		enforce := q.rejectChildren
 		if plan.IsModifyingAction(search.action) {
 			enforce = q.modifyChildren
+			// The action counts as a write only for the cascades that enclose this one.
+			*q.environment.writeCounts.find(childOID)++
+			*writeCounts.find(childOID)++
 		}
 		if err := enforce(search); err != nil {
 			return err
