@@ -12,3 +12,6 @@ as harmless as the restart of an implicit transaction, and picked the younger on
 **Cost.** Such a statement restarts more often. An update of 300 rows beside 8 clients' blocks finished 86 and 89 times in 12 s, against 88 and 82, without an error.
 
 **Tests.** `TestAutocommitStatementLosesToTheBlockWhoseReadItChanges` and test/bugs/history/block_loses_deadlock_to_autocommit.
+
+**Regression.** The autocommit statement was then the victim of every such deadlock, until it got `40001`, as an independent tester (a model) showed (test/bugs/history/autocommit_update_gets_40001_beside_blocks).
+It is now preferred only for its first three restarts. After those, a block can again get `40P01`.

@@ -51,7 +51,8 @@ func (t *Table) listEdges(waiter *Owner) (edges []edge) {
 			found.isFirm = found.isFirm || !requested.canPass(blocking) || blocking.Mode == message.ModeExcludeAll && !waiter.locker.IsOptional
 			found.isVisible = found.isVisible || blocking.IsVisible && !blocking.Mode.IsWrite() || blocking.owner.locker.HasShownSequenceValue
 			found.mayChangeRowCount = found.mayChangeRowCount ||
-				waiter.locker.Class == 0 && blocking.owner.locker.Class != 0 && blocking.Mode.IsRead() && requested.Mode.IsWrite()
+				waiter.locker.Class == 0 && waiter.locker.ReplayCount < maxPreferredRestartCount &&
+				blocking.owner.locker.Class != 0 && blocking.Mode.IsRead() && requested.Mode.IsWrite()
 		}
 	})
 	for _, reader := range waiter.yieldedTo {
@@ -216,6 +217,9 @@ func (t *Table) demoteUpdateLocks(broken edge, level demotion) {
 	demote(broken.holder, broken.holder.locks)
 	demote(broken.waiter, broken.waiter.request.locks)
 }
+
+// maxPreferredRestartCount is the number of restarts for which an autocommit statement is the preferred victim.
+const maxPreferredRestartCount = 3
 
 // compareRemedies orders edges by the harm of breaking them. The waiter passes the queue or retained locks; or an unconfirmed prediction is
 // withdrawn; or the waiter reads past the holder's write locks, and the holder waits for it; or the holder is replayed, and
