@@ -2,11 +2,11 @@ package backup
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/baltra/baltradb/internal/keyedsemaphore"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
@@ -22,20 +22,12 @@ type replayLimiter struct {
 	smallSlots, largeSlots *semaphore.Weighted
 	runningCount           atomic.Int64
 
-	mutex sync.Mutex
-	// databases has those with a running or waiting replay.
-	databases map[databaseKey]*databaseReplays
-}
-
-type databaseReplays struct {
-	slots          *semaphore.Weighted
-	referenceCount int
+	databaseSlots keyedsemaphore.Map[databaseKey]
 }
 
 func newReplayLimiter() *replayLimiter {
 	return &replayLimiter{
 		smallSlots: semaphore.NewWeighted(maxSmallReplayCount), largeSlots: semaphore.NewWeighted(maxLargeReplayCount),
-		databases: map[databaseKey]*databaseReplays{},
 	}
 }
 
@@ -49,31 +41,17 @@ func (l *replayLimiter) runReplay(ctx context.Context, database databaseKey, cha
 	if size > maxSmallReplaySize {
 		classSlots = l.largeSlots
 	}
-	databaseSlots := l.addReferences(database, 1)
-	defer l.addReferences(database, -1)
-	for _, slots := range []*semaphore.Weighted{databaseSlots, classSlots} {
-		if err := slots.Acquire(ctx, 1); err != nil {
-			return err
-		}
-		defer slots.Release(1)
+	release, err := l.databaseSlots.Acquire(ctx, database, maxDatabaseReplayCount)
+	if err != nil {
+		return err
 	}
+	defer release()
+	if err := classSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer classSlots.Release(1)
 	defer l.runningCount.Add(-1)
 	// The Nth oldest replay has at most 1/N of maxReplayMemorySize, so all have less than 4.3 times that.
 	run(maxReplayMemorySize / int(l.runningCount.Add(1)))
 	return nil
-}
-
-// addReferences returns the slots of database.
-func (l *replayLimiter) addReferences(database databaseKey, count int) *semaphore.Weighted {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	replays := l.databases[database]
-	if replays == nil {
-		replays = &databaseReplays{slots: semaphore.NewWeighted(maxDatabaseReplayCount)}
-		l.databases[database] = replays
-	}
-	if replays.referenceCount += count; replays.referenceCount == 0 {
-		delete(l.databases, database)
-	}
-	return replays.slots
 }

@@ -88,7 +88,6 @@ func TestReplaysWaitOnlyForTheirOwnDatabaseAndClass(t *testing.T) {
 		require.Less(t, float64(totalMemorySize.Load()), 4.3*maxReplayMemorySize)
 		cancel()
 		synctest.Wait()
-		require.Empty(t, limiter.databases)
 	})
 }
 

@@ -87,7 +87,7 @@ func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Sn
 		return kv.Snapshot{}, err
 	}
 	for attempt := 1; ; attempt++ {
-		snapshot, err := s.cluster.CreateSnapshot(uploadContext, name, kv.Snapshot{CreatedAt: time.Now().UnixMicro(), Label: label})
+		snapshot, err := s.recordSnapshot(uploadContext, name, label)
 		if err != nil {
 			return kv.Snapshot{}, err
 		}
@@ -104,6 +104,16 @@ func (s *Service) CreateSnapshot(ctx context.Context, name, label string) (kv.Sn
 			return kv.Snapshot{}, err
 		}
 	}
+}
+
+// recordSnapshot sends one request of a database at a time, because each voids the lifecycle token that the others hold.
+func (s *Service) recordSnapshot(ctx context.Context, name, label string) (kv.Snapshot, error) {
+	release, err := s.snapshotSlots.Acquire(ctx, name, 1)
+	if err != nil {
+		return kv.Snapshot{}, err
+	}
+	defer release()
+	return s.cluster.CreateSnapshot(ctx, name, kv.Snapshot{CreatedAt: time.Now().UnixMicro(), Label: label})
 }
 
 // flushSnapshot does not pass on a gap, which would blame the request's arguments.

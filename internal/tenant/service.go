@@ -12,6 +12,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clusterconfig"
+	"github.com/baltra/baltradb/internal/keyedsemaphore"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -46,6 +47,8 @@ type Settings struct {
 // Service validates and performs operations on databases. Besides ErrInvalidArgument, its methods return the errors of
 // kv.Cluster. It is safe for concurrent use.
 type Service struct {
+	snapshotSlots keyedsemaphore.Map[string]
+
 	cluster           kv.Cluster
 	options           Options
 	defaultBudget     *budgetCache

@@ -15,3 +15,6 @@ whose late delivery would abort a later restore's load. [Late requests](late-req
 **Cost.** One more round trip for each of those requests.
 
 **Tests.** internal/kvclient/lifecycle_test.go. In test/bugs/operations: request_applies_after_503_is_settled, snapshot_appears_after_503_is_settled and late_update_undoes_password_change.
+
+**Regression.** Each use of a database's token voids it for the others, so some of 200 concurrent snapshot creations got 503 after 30 s (test/bugs/backup/many_snapshots_exhaust_storage_memory, found by a model that ran the cases which CI omits).
+A query node now sends those of one database one at a time. Requests through different query nodes still compete for the token.
