@@ -52,7 +52,7 @@ func (t *Table) listEdges(waiter *Owner) (edges []edge) {
 			found.isVisible = found.isVisible || blocking.IsVisible && !blocking.Mode.IsWrite() || blocking.owner.locker.HasShownSequenceValue
 			found.mayChangeRowCount = found.mayChangeRowCount ||
 				waiter.locker.Class == 0 && waiter.locker.ReplayCount < maxPreferredRestartCount &&
-				blocking.owner.locker.Class != 0 && blocking.Mode.IsRead() && requested.Mode.IsWrite()
+					blocking.owner.locker.Class != 0 && blocking.Mode.IsRead() && requested.Mode.IsWrite()
 		}
 	})
 	for _, reader := range waiter.yieldedTo {
