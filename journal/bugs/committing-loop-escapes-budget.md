@@ -20,3 +20,10 @@ Refusing the routine after one burst was not built, because a long backfill in s
 **Cost.** Beyond the burst, such a backfill runs at the base rate. An endless one is held to that rate until it is canceled.
 
 **Tests.** `TestMaximumRateBoundsExpensiveWorkThatIsAdmittedAsCheap`, `TestCommittingLoopIsHeldToTheBaseRate`, `TestCommittingLoopAboveTheBurstFinishes` and test/bugs/containment/committing_loop_escapes_budget.
+
+## Open
+
+An independent tester (a model) found two variants, which 063643c6 has too. No fix has been tried. Both are expected failures in test/bugs/containment.
+
+- routine_under_hard_ceiling_gets_53400_after_its_commit: the `CALL` asks home to confirm the empty transaction after the last `COMMIT`, and the budget refuses that. A retry would repeat the work.
+- backfill_with_assignments_fails_halfway: assignments after a `COMMIT` are not paced, so they run in its debt.

@@ -25,3 +25,6 @@ test/bugs/clients/cursor_returns_rows_committed_after_it_opened and cursor_of_wr
 
 A block's other queries and its commit use the latest version, so its cursor cannot return older rows. The block would have to fail after any change of an unread row, or to lock all of them when the cursor opens. For a join or an index scan, that means
 whole tables or computing the whole result. Neither has been implemented: the first fails batch jobs on a busy table, and the second stops that table's writers until the job ends.
+
+An independent tester (a model) found two more ways for DDL to give `40001` to a block that has only read, also in 063643c6. No fix has been tried. `DECLARE` takes no snapshot if it runs again under a newer catalog
+(test/bugs/history/declare_after_earlier_ddl_takes_no_snapshot). A query that reads no row verifies the latest schema (test/bugs/history/query_without_read_gets_40001_after_ddl).

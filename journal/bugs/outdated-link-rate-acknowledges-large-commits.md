@@ -26,6 +26,8 @@ A distant store was not measured. There, a database commits at most about 8 MiB 
 
 **Tests.** internal/backup/trusted_rate_test.go, and commit_after_link_slows_is_late and commit_after_outdated_link_rate_is_late in test/bugs/backup.
 
+An independent tester (a model) measured a store with 60 ms for each request: one database loaded 5.5 MB/s in place of 15 to 17, in three runs. A commit of 7.7 MiB did not wait, and reached the store after 7.2 s.
+
 ## Open
 
 A link that has dropped below 1 MiB/s since the last measured upload still makes a commit late: commit_below_trusted_link_rate_is_late, which failed two of three runs. Covering every rate requires

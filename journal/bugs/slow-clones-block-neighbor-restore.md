@@ -12,3 +12,8 @@ With 150 concurrent clones of five databases, the query node peaked at 461 MiB, 
 **Cost.** The clones of one database run 8 at a time on each query node. A large restore still waits while three or more other databases fill its class.
 
 **Tests.** `TestReplaysWaitOnlyForTheirOwnDatabaseAndClass`, test/bugs/backup/slow_clones_block_neighbor_restore.
+
+## Open
+
+The class follows a chain's compressed size, so 16 clones of two repetitive databases of 600 MB fill the small class. A restore of one row took 42 s, against 1.9 s on 063643c6, which had no limit and exceeded its memory.
+An independent tester (a model) found this, and no fix has been tried. The expected failure is test/bugs/backup/compressible_clones_block_neighbor_restore.

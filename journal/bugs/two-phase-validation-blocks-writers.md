@@ -24,3 +24,10 @@ A statement runs again if another commit or a table lock keeps it from its read 
 **Tests.** `TestLongValidationOfTwoPhaseCommitPrecedesItsVersion`, `TestLongValidationWaitsForWriteLocksWithoutReadLocks`, `TestFailedCommitReleasesItsValidationLocks`, `TestSpeculativeRequestEndsAndSparesAnIdleHolder`,
 `TestSpeculativeRequestPassesNoPinnedHolder`, test/bugs/backup/two_phase_validation_blocks_writers, and in test/bugs/transactions waiting_commit_blocks_writers_of_its_source, restarted_report_keeps_validation_locks,
 long_validation_fails_beside_old_storage and validation_beside_idle_block_spares_writers. The cluster simulation takes this path for every validation in a third of its seeds.
+
+## Open
+
+An independent tester (a model) found these, and no fix has been tried. Both are expected failures in test/bugs/transactions.
+
+- nowait_fails_after_validation_reads_past_block, which 063643c6 passes: a block whose write the validation has passed waits for it at every lock, so `NOWAIT` fails for a free row. The fix stays, because all writers of the database stalled without it.
+- long_validation_gets_57P03_after_leader_restart, also in 063643c6: the time for which a new leader evaluates the resent validation counts as an outage.
