@@ -54,3 +54,6 @@ A node that sees a successor only after that one has restarted waits without end
 
 **Attempt, undone.** b6a51776 counted a node that has kept the address at which it joined. Another tester lost commits with it: such a node can have joined before the peer moved to that address, so a rolled-back volume voted
 (test/bugs/replication/returning_node_counts_as_successor). Counting every later node at the address has the same fault. What remains to try is to store the highest node ID that existed when the peer was last seen, and to require a higher one.
+
+A successor that reboots while a range still lists its predecessor also waits, and that range can stay without a leader. Seed 314 of `TestLargeDatabase` ended so in 5 of 13 runs, and 69 other seeds did not.
+The cause was read from the log, and no fix has been tried. The test skips a run whose replication fails after the newest node was the last to report a wait. That can also hide another failure of the same wait.

@@ -15,4 +15,4 @@ both directions. The age only keeps this work out of short queries, and decides 
 
 ## Open
 
-The case failed once more after the fix, on overloaded cores: scans of increasing size took 10.5 s, 29.1 s and over 40 s. The cause was not examined, so it is an intermittent expected failure.
+The case passed with the fix, but failed both later runs, beside other tests: scans of increasing size took about 10 s, 25 s and over 40 s. Whether load or a later change is the cause was not examined.
