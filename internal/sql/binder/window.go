@@ -210,6 +210,10 @@ func (b *Binder) bindRangeBoundary(bound *plan.FrameBound, order plan.SortKey) {
 		b.failUnsupported("RANGE with offset PRECEDING/FOLLOWING for column type %s and offset type %s",
 			order.Expr.Type, bound.Offset.Type)
 	}
+	if key.Type.Family == types.FamilyFloat {
+		bound.Offset, bound.Boundary, bound.Key = offset, key, key
+		return
+	}
 	operator := "+"
 	if (bound.Kind == plan.OffsetPreceding) != order.Descending {
 		operator = "-"

@@ -144,7 +144,9 @@ func (t *tableEditor) defineColumn(definition *pg.ColumnDef) ([]*pg.Constraint, 
 				err = t.setDefault(column, constraint.RawExpr)
 			}
 		case pg.ConstrType_CONSTR_IDENTITY:
-			err = t.addIdentity(column, constraint)
+			if err = checkIdentityType(column.Type); err == nil {
+				err = t.addIdentity(column, constraint)
+			}
 		case pg.ConstrType_CONSTR_ATTR_DEFERRABLE, pg.ConstrType_CONSTR_ATTR_NOT_DEFERRABLE,
 			pg.ConstrType_CONSTR_ATTR_DEFERRED, pg.ConstrType_CONSTR_ATTR_IMMEDIATE:
 			err = applyConstraintAttribute(constraints, constraint.Contype)

@@ -262,7 +262,7 @@ func (e *executor) changeSequence(sequence *catalog.Sequence, options map[string
 }
 
 func checkIdentityType(columnType *types.Type) error {
-	if columnType.Family != types.FamilyInt {
+	if columnType.Family != types.FamilyInt || columnType.Domain != nil {
 		return sqlstate.Errorf(sqlstate.InvalidParameterValue, "identity column type must be smallint, integer, or bigint")
 	}
 	return nil
@@ -270,8 +270,9 @@ func checkIdentityType(columnType *types.Type) error {
 
 // addIdentity applies GENERATED ... AS IDENTITY to column.
 func (t *tableEditor) addIdentity(column *catalog.Column, constraint *pg.Constraint) error {
-	if err := checkIdentityType(column.Type); err != nil {
-		return err
+	// The dump of an earlier release's table can add an identity to a column of a domain.
+	if column.Type.Family != types.FamilyInt {
+		return checkIdentityType(column.Type)
 	}
 	options, err := collectOptions(constraint.Options)
 	if err != nil {

@@ -13,6 +13,9 @@ func (e *executor) truncate(statement *pg.TruncateStmt) error {
 	tables, err := resolveUnowned(e, func() ([]*catalog.Table, error) { return e.listTruncatedTables(statement) })
 	for index := 0; index < len(tables) && err == nil; index++ {
 		err = e.CheckPrivilege(tables[index], catalog.PrivilegeTruncate)
+		if err == nil && e.Deferred.HasTriggerEvents(tables[index].OID) {
+			err = sqlstate.Errorf(sqlstate.ObjectInUse, `cannot TRUNCATE "%s" because it has pending trigger events`, tables[index].Name)
+		}
 	}
 	if err != nil {
 		return err

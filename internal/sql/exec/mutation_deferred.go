@@ -8,7 +8,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
-	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -53,6 +52,20 @@ func (d *DeferredChecks) Reset() { *d = DeferredChecks{} }
 // IsEmpty reports whether Flush has nothing to do.
 func (d *DeferredChecks) IsEmpty() bool { return len(d.events) == 0 }
 
+// HasTriggerEvents reports whether a change of the table has a pending trigger or foreign key check. Key checks do not count,
+// because PostgreSQL queues them only for conflicts.
+func (d *DeferredChecks) HasTriggerEvents(tableOID catalog.OID) bool {
+	return slices.ContainsFunc(d.events, func(event deferredEvent) bool {
+		switch {
+		case event.check == nil:
+			return event.call != nil && event.call.Table.OID == tableOID
+		case event.check.isRemoval:
+			return event.check.reference.Parent.OID == tableOID
+		}
+		return event.check.reference.Child.OID == tableOID
+	})
+}
+
 // Flush runs the pending checks. Call it before every commit.
 func (d *DeferredChecks) Flush(environment *Environment) error {
 	// A trigger can defer further work.
@@ -91,7 +104,9 @@ func runDeferredEvents(environment *Environment, events []deferredEvent) error {
 		return err
 	}
 	txn.RollbackTo(savepoint)
-	events = dropRepeatedKeyChecks(events)
+	if events, err = postponeExclusionChecks(environment, dropRepeatedKeyChecks(events)); err != nil {
+		return err
+	}
 	if err := runDeferredEvents(environment, events[:len(events)/2]); err != nil {
 		return err
 	}
@@ -103,7 +118,7 @@ func dropRepeatedKeyChecks(events []deferredEvent) (kept []deferredEvent) {
 	isChecked := map[string]bool{}
 	for _, event := range slices.Backward(events) {
 		if check := event.keyCheck; check != nil && check.index.Constraint != catalog.ConstraintExclusion {
-			key := string(table.AppendKeyPrefix(nil, check.index, check.values))
+			key := check.encodeKey(check.values)
 			if isChecked[key] {
 				continue
 			}
@@ -113,6 +128,27 @@ func dropRepeatedKeyChecks(events []deferredEvent) (kept []deferredEvent) {
 	}
 	slices.Reverse(kept)
 	return kept
+}
+
+// postponeExclusionChecks moves an exclusion check that conflicts with a later event's row behind that event, because PostgreSQL
+// queues a check only for the later row. It drops no check, since the earlier row can have other conflicts.
+func postponeExclusionChecks(environment *Environment, events []deferredEvent) ([]deferredEvent, error) {
+	slots, lastPositions, queries := make([][]deferredEvent, len(events)), map[string]int{}, conflictQueries{}
+	for position, event := range slices.Backward(events) {
+		target := position
+		if check := event.keyCheck; check != nil && check.index.Constraint == catalog.ConstraintExclusion && !check.isObsolete(environment.Catalog) {
+			_, other, err := queries.findConflict(environment, *check)
+			if err != nil {
+				return nil, err
+			} else if other != nil {
+				target = max(position, lastPositions[check.encodeKey(other)])
+			}
+			key := check.encodeKey(check.values)
+			lastPositions[key] = max(position, lastPositions[key])
+		}
+		slots[target] = append(slots[target], event)
+	}
+	return slices.Concat(slots...), nil
 }
 
 func runCheckEvents(environment *Environment, events []deferredEvent) error {

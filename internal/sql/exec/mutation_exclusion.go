@@ -116,23 +116,32 @@ func (q *ConflictQuery) runSearch(environment *Environment, key []types.Datum) (
 	return slices.Clone(row[:q.keyCount]), slices.Clone(row[q.keyCount:]), nil
 }
 
-// verifyExclusions runs the checks of exclusion constraints.
-func verifyExclusions(environment *Environment, checks []keyCheck) (err error) {
-	queries := map[catalog.OID]*ConflictQuery{}
-	for _, check := range checks {
+// conflictQueries caches the queries of stored rows by index OID.
+type conflictQueries map[catalog.OID]*ConflictQuery
+
+// findConflict returns the key values of the checked row and of one that conflicts with it, or nil.
+func (q conflictQueries) findConflict(environment *Environment, check keyCheck) (first, second []types.Datum, err error) {
+	oid := check.index.OID
+	if q[oid] == nil {
 		definition := environment.Catalog.GetTable(check.tableOID)
-		index := definition.GetIndex(check.index.OID)
-		if queries[index.OID] == nil {
-			if queries[index.OID], err = CompileConflictQuery(environment, definition, index, ConflictOfStoredRow); err != nil {
-				return err
-			}
+		if q[oid], err = CompileConflictQuery(environment, definition, definition.GetIndex(oid), ConflictOfStoredRow); err != nil {
+			return nil, nil, err
 		}
-		first, second, err := queries[index.OID].Find(environment, check.values)
+	}
+	return q[oid].Find(environment, check.values)
+}
+
+// verifyExclusions runs the checks of exclusion constraints.
+func verifyExclusions(environment *Environment, checks []keyCheck) error {
+	queries := conflictQueries{}
+	for _, check := range checks {
+		first, second, err := queries.findConflict(environment, check)
 		if err != nil {
 			return err
 		}
 		if first != nil {
-			return check.newReporter(environment).NewExclusionViolation(index, first, second)
+			reporter := check.newReporter(environment)
+			return reporter.NewExclusionViolation(reporter.Table.GetIndex(check.index.OID), first, second)
 		}
 	}
 	return nil

@@ -58,12 +58,20 @@ func getChangedKey(encoder *table.IndexEncoder, oldRow, row []types.Datum) ([]ty
 	return values, nil
 }
 
-// verifyKeys runs checks in batches. It ignores an index that has since been dropped, or rebuilt and so validated.
+// isObsolete reports whether the index has since been dropped, or rebuilt and so validated.
+func (c *keyCheck) isObsolete(current *catalog.Catalog) bool {
+	definition := current.GetTable(c.tableOID)
+	return definition == nil || !slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool { return index.ID == c.index.ID })
+}
+
+// encodeKey returns a map key for values in the check's index.
+func (c *keyCheck) encodeKey(values []types.Datum) string {
+	return string(table.AppendKeyPrefix(nil, c.index, values))
+}
+
+// verifyKeys runs the checks that are not obsolete in batches.
 func verifyKeys(environment *Environment, checks []keyCheck) error {
-	checks = slices.DeleteFunc(slices.Clone(checks), func(check keyCheck) bool {
-		definition := environment.Catalog.GetTable(check.tableOID)
-		return definition == nil || !slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool { return index.ID == check.index.ID })
-	})
+	checks = slices.DeleteFunc(slices.Clone(checks), func(check keyCheck) bool { return check.isObsolete(environment.Catalog) })
 	exclusions, checks := splitBy(checks, func(check keyCheck) bool { return check.index.Constraint == catalog.ConstraintExclusion })
 	if err := verifyExclusions(environment, exclusions); err != nil {
 		return err

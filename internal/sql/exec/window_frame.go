@@ -20,7 +20,8 @@ type frame struct {
 type frameBound struct {
 	plan.FrameBound
 	evaluateOffset evaluator
-	offset         int // Signed, for ROWS and GROUPS.
+	offset         int     // Signed, for ROWS and GROUPS.
+	floatOffset    float64 // Not negative, for RANGE over floats.
 	// For RANGE, these are the positions of Boundary and Key in a buffered row.
 	boundaryPosition, keyPosition int
 	compare                       func(a, b types.Datum) int
@@ -60,7 +61,9 @@ func (b *frameBound) prepare(side string) error {
 	case value.IsNull():
 		return sqlstate.Errorf(sqlstate.NullValueNotAllowed, "frame %s offset must not be null", side)
 	case b.Boundary != nil:
-		if b.IgnoresDays && value.GetInterval().IsFinite() {
+		if b.Key.Type.Family == types.FamilyFloat {
+			b.floatOffset = value.GetFloat()
+		} else if b.IgnoresDays && value.GetInterval().IsFinite() {
 			value = types.NewInterval(datetime.Interval{Microseconds: value.GetInterval().Microseconds})
 		}
 		return checkRangeOffset(b.Offset.Type, value)
@@ -105,6 +108,12 @@ func (f *frame) locate(bound *frameBound, isEnd bool) int {
 		return p.groupStarts[min(max(p.group+bound.offset+adjustment, 0), len(p.groupStarts)-1)]
 	}
 	boundary := p.rows.getRow(p.row)[bound.boundaryPosition]
+	if distance := bound.floatOffset; distance > 0 && !boundary.IsNull() {
+		if (bound.Kind == plan.OffsetPreceding) != f.definition.OrderBy[0].Descending {
+			distance = -distance
+		}
+		boundary = types.NewFloat(boundary.GetFloat() + distance)
+	}
 	// As in PostgreSQL, a bound never moves backward, although an offset in months can give a later row an earlier boundary.
 	bound.minRow = max(bound.minRow, sort.Search(p.rows.rowCount, func(row int) bool {
 		order := compareValues(bound.compare, f.definition.OrderBy[0].KeyOrder, p.rows.getRow(row)[bound.keyPosition], boundary)

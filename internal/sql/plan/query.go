@@ -279,7 +279,7 @@ type FrameBound struct {
 	Kind   BoundKind
 	Offset *Expr
 	// For an offset in RANGE mode, Boundary is the current row's ordering value moved by Offset, and Key is the
-	// ordering value converted to Boundary's type.
+	// ordering value converted to Boundary's type. A float's Boundary is not moved yet, because SQL's addition fails on overflow.
 	Boundary, Key *Expr
 	// IgnoresDays is set for an ordering by time, which only the time field of Offset moves.
 	IgnoresDays bool

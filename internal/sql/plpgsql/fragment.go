@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/plan"
+	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -96,13 +97,26 @@ func isSingleToken(text string) bool {
 	return lexer.Next().Text == text
 }
 
-// isPlannable reports whether node has a plan, unlike a utility statement.
+// isPlannable reports whether node has a plan, unlike a utility statement other than SHOW.
 func isPlannable(node *pg.Node) bool {
 	switch node.Node.(type) {
-	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_ExplainStmt, *pg.Node_CallStmt:
+	case *pg.Node_InsertStmt, *pg.Node_UpdateStmt, *pg.Node_DeleteStmt, *pg.Node_MergeStmt, *pg.Node_ExplainStmt, *pg.Node_CallStmt,
+		*pg.Node_VariableShowStmt:
 		return true
 	}
 	return node.GetSelectStmt() != nil && node.GetSelectStmt().IntoClause == nil
+}
+
+// compileShow plans the query that has the result of SHOW name.
+func compileShow(options plan.Options, name string) (*exec.Statement, error) {
+	if name == "all" {
+		return nil, sqlstate.Unsupportedf("SHOW ALL in a routine")
+	}
+	node, err := parser.ParseStatement("SELECT pg_catalog.current_setting(" + types.QuoteLiteral(name) + ") AS " + types.QuoteIdentifier(settings.GetCanonicalName(name)))
+	if err != nil {
+		return nil, err
+	}
+	return exec.Compile(options, node)
 }
 
 func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
@@ -114,6 +128,8 @@ func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
 	var err error
 	if call := node.GetCallStmt(); call != nil {
 		statement, err = compileCall(options, call, selectFields)
+	} else if show := node.GetVariableShowStmt(); show != nil {
+		statement, err = compileShow(options, show.Name)
 	} else {
 		statement, err = exec.Compile(options, node)
 	}

@@ -1,6 +1,8 @@
 package plpgsql
 
 import (
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/parser"
@@ -19,12 +21,12 @@ func (p *bodyParser) parseSQLBody() {
 	statements, err := parser.Parse(p.text)
 	p.check(err)
 	isVoid := compiled.resultType.Is(types.Void)
-	if !isVoid && (len(statements) == 0 || !isPlannable(statements[len(statements)-1].AST)) {
+	if !isVoid && (len(statements) == 0 || isUtility(statements[len(statements)-1].AST)) {
 		p.check(compiled.newFinalStatementError())
 	}
 	for i, parsed := range statements {
 		source := p.newFragment(parsed.Text, parsed.AST)
-		if compiled.function.HasStandardBody && !isPlannable(parsed.AST) {
+		if compiled.function.HasStandardBody && isUtility(parsed.AST) {
 			p.failf(sqlstate.FeatureNotSupported, "a utility statement is not supported in an unquoted SQL function body")
 		}
 		compiled.sqlStatements = append(compiled.sqlStatements, source)
@@ -36,6 +38,8 @@ func (p *bodyParser) parseSQLBody() {
 		compiled.body = append(compiled.body, statement{line: i + 1, run: run})
 	}
 }
+
+func isUtility(node *pg.Node) bool { return !isPlannable(node) || node.GetVariableShowStmt() != nil }
 
 // checkSQLStatements plans the statements of an SQL function. An unsupported feature is reported only by a call.
 func (p *program) checkSQLStatements(options plan.Options) error {

@@ -116,6 +116,9 @@ func (f *frame) runStatement(source *fragment, into *intoClause) error {
 	if into != nil && planned.Query != nil && planned.Query.Mutation != nil {
 		into = &intoClause{targets: into.targets, isStrict: into.isStrict, isSingleRow: true}
 	}
+	if source.node.GetVariableShowStmt() != nil { // As a utility statement, it leaves FOUND unchanged.
+		return f.runQueryInto(planned, f.values, into, func(rowCount int64) { f.rowCount = rowCount })
+	}
 	return f.runQueryInto(planned, f.values, into, f.setRowCountAndFound)
 }
 
