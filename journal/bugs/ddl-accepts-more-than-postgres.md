@@ -6,8 +6,9 @@
 
 **Cause.** `checkIdentityType` tests the base type, and `TRUNCATE` does not read the deferred checks.
 
-**Open.** The domain's constraint holds for generated values. A pending check of a foreign key runs at `COMMIT`, and gives `23503` even for a truncated row.
+**Fix.** `TRUNCATE` refuses a table with a pending trigger or foreign key check. Pending key checks do not count, because PostgreSQL has them only after a conflict.
+`CREATE TABLE`, `ADD COLUMN` and `ALTER COLUMN TYPE` refuse the domain.
 
-**Attempt, undone.** A refusal of the domain would also refuse the `CREATE TABLE` of an existing table's dump. No change of `TRUNCATE` was tried.
+**Attempt, undone.** Refusing the domain everywhere would also refuse the dump of an existing table. `pg_dump` writes `ALTER COLUMN ... ADD GENERATED`, so only that form still accepts it.
 
-**Test.** The expected failure test/bugs/sql/ddl_accepts_more_than_postgres.
+**Tests.** `TestSQL/ddl/pending_events`, `TestSQL/ddl/identity_domains` and test/bugs/sql/ddl_accepts_more_than_postgres.

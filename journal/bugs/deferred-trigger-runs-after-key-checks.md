@@ -17,7 +17,8 @@ Checking before each trigger made a `DELETE` of 20,000 parents cost 197,000 requ
 
 **Tests.** `TestSQL/dml/deferred_order`, and test/bugs/sql/deferred_trigger_runs_after_key_checks, deferred_trigger_splits_key_checks and deferred_unique_check_follows_later_trigger.
 
-## Open
+## Exclusion constraints
 
-The first of two overlapping rows has an exclusion check that PostgreSQL lacks, so `COMMIT` gives `23P01` before that row's trigger can delete the other. 063643c6 does too. No fix has been tried.
-The expected failure is test/bugs/sql/deferred_exclusion_check_precedes_trigger.
+The first of two overlapping rows has an exclusion check that PostgreSQL lacks, so `COMMIT` gave `23P01` before that row's trigger could delete the other.
+After a violation, such a check now moves behind the later row's check. It is never dropped, so the committed rows satisfy the constraint. `TestSQL/dml/deferred_exclusion_order` and
+test/bugs/sql/deferred_exclusion_check_precedes_trigger show it.

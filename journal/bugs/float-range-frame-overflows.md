@@ -6,6 +6,6 @@
 
 **Cause.** The boundary is an ordinary addition, which checks for overflow.
 
-**Open.** No fix has been tried. The error is explicit, and needs values near the type's limit.
+**Fix.** The frame adds a float offset itself, so the boundary becomes infinite, as in PostgreSQL.
 
-**Test.** The expected failure test/bugs/sql/float_range_frame_overflows.
+**Tests.** `TestSQL/query/float_range_frames` and test/bugs/sql/float_range_frame_overflows.

@@ -6,6 +6,6 @@
 
 **Cause.** `Host.ExecuteUtility` returns only a tag, and no rows.
 
-**Open.** No fix has been tried.
+**Fix.** A routine plans `SHOW name` as a query of `current_setting`, so it also works in a `FOR` loop. `SHOW ALL` gives `0A000`.
 
-**Test.** The expected failure test/bugs/sql/routine_refuses_show_into.
+**Tests.** `TestSQL/plpgsql/show` and test/bugs/sql/routine_refuses_show_into.
