@@ -181,9 +181,9 @@ func (m *Meter) ClassifyRunningCost() {
 // IsExpensive reports whether ClassifyRunningCost has passed on cost of the statement, in any of its transactions.
 func (m *Meter) IsExpensive() bool { return m.statement.expensiveCost > 0 }
 
-// IsExpensiveInDebt reports whether the statement is expensive at LevelOnlyCheap.
+// IsExpensiveInDebt reports whether the statement is expensive at LevelOnlyCheap, or with so much unreported cost that it may be.
 func (m *Meter) IsExpensiveInDebt() bool {
-	return m.IsExpensive() && m.statement.classifier.hasLevel(LevelOnlyCheap)
+	return m.IsExpensive() && (m.statement.classifier.hasLevel(LevelOnlyCheap) || m.statement.classifier.ShouldReport())
 }
 
 // IsExpectedExpensive reports whether the statement must be admitted as an expensive one before it starts.

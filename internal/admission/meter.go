@@ -227,7 +227,7 @@ func (m *Meter) endSlice(now, announcedTime time.Duration) error {
 	m.settleTime(now)
 	m.watch.admitWatchdog()
 	m.detachCoroutine()
-	if (m.ShouldReport() || m.isCommitDue()) && m.reporter != nil && !m.IsCommitted() {
+	if m.isReportDue() && m.reporter != nil && !m.IsCommitted() {
 		if err := m.reporter.ReportCost(m.ctx); err != nil {
 			return err
 		}
@@ -246,6 +246,13 @@ func (m *Meter) endSlice(now, announcedTime time.Duration) error {
 	m.isLong, m.hasSlot, m.sliceTime = true, true, 0
 	m.beginRun()
 	return m.getFailure()
+}
+
+func (m *Meter) isReportDue() bool {
+	if m.IsAdmissionDeferred() {
+		return m.totalCost >= m.commit.deferredUntilCost
+	}
+	return m.ShouldReport() || m.isCommitDue()
 }
 
 func (m *Meter) waitForGrant() {

@@ -75,8 +75,6 @@ type Database interface {
 	// ReportRunningCost charges cost for a statement at admission.StageRunning or StageLongCommit that has cost statementCost
 	// so far, and returns an error if the statement must end.
 	ReportRunningCost(ctx context.Context, stage admission.Stage, cost, statementCost admission.Cost) error
-	// WaitForExpensiveBudget charges cost, and waits until a new expensive statement would be admitted.
-	WaitForExpensiveBudget(ctx context.Context, cost admission.Cost) error
 	// GetClassifier returns the classifier for the meters of the database's sessions. Its results go with the requests to home.
 	GetClassifier() *admission.Classifier
 	// OpenForOperator returns a handle whose work is neither throttled nor added to the database's request units.

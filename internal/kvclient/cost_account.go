@@ -24,6 +24,10 @@ func (a *costAccount) ReportCost(ctx context.Context) error {
 	a.meter.Pause()
 	defer a.meter.Resume()
 	a.meter.ClassifyRunningCost()
+	// An expensive routine waits until the debt is repaid, which holds it to the base rate.
+	if a.meter.EndDeferral() && a.meter.IsExpensiveInDebt() {
+		return a.database.waitForExpensiveBudget(ctx, a.meter.TakeUnreportedCost())
+	}
 	// Once the writes are being committed, no statement runs any more.
 	if excessCost, needsAdmission := a.meter.ExtendCommit(); needsAdmission && a.stage != admission.StageCommit {
 		return a.database.ReportRunningCost(ctx, admission.StageLongCommit, a.meter.TakeUnreportedCost(), excessCost)
@@ -40,6 +44,11 @@ func (a *costAccount) ReportCost(ctx context.Context) error {
 // attachProgress gives a request for home the cost to charge, and what its admission depends on.
 func (a *costAccount) attachProgress(request *message.Request) {
 	a.meter.ClassifyRunningCost()
+	if a.meter.IsAdmissionDeferred() {
+		// The cost stays unreported, so that the routine's further work can be refused for it.
+		request.Stage, request.Cost = admission.StageCommit, 0
+		return
+	}
 	request.Stage, request.Cost = a.stage, a.meter.TakeUnreportedCost()
 	if a.meter.IsCommitting() || a.meter.IsExempt() {
 		request.Stage = admission.StageCommit
@@ -54,7 +63,7 @@ func (a *costAccount) attachProgress(request *message.Request) {
 
 // markAdmitted follows a request that home has not refused.
 func (a *costAccount) markAdmitted() {
-	if a.stage != admission.StageCommit {
+	if a.stage != admission.StageCommit && !a.meter.IsAdmissionDeferred() {
 		a.stage = admission.StageRunning
 	}
 }

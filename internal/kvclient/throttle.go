@@ -146,8 +146,8 @@ func (d *database) ReportRunningCost(ctx context.Context, stage admission.Stage,
 	return d.reportCost(ctx, request)
 }
 
-// WaitForExpensiveBudget implements kv.Database.
-func (d *database) WaitForExpensiveBudget(ctx context.Context, cost admission.Cost) error {
+// waitForExpensiveBudget charges cost, and waits until a new expensive statement would be admitted.
+func (d *database) waitForExpensiveBudget(ctx context.Context, cost admission.Cost) error {
 	return d.waitForAdmission(ctx, &message.Request{Stage: admission.StageNew, Cost: cost, StatementCost: admission.MinExpensiveCost})
 }
 

@@ -16,15 +16,19 @@ import (
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
-// createElasticDatabase returns the URL of a database whose maximum rate never refuses work.
-func createElasticDatabase(t *testing.T, ruPerSecond int64) (url string) {
+func createDatabaseWithBudget(t *testing.T, budget kv.DatabaseUpdate) (url string) {
 	cluster := storagetest.NewCluster(t)
 	url = sqltest.StartNodeWithOptions(t, cluster, sql.Options{Cluster: cluster}, pgwire.Options{}).CreateDatabase("app")
-	_, err := cluster.UpdateDatabase(t.Context(), "app", kv.DatabaseUpdate{
-		RUPerSecond: &ruPerSecond, BurstRU: new(max(2000, ruPerSecond)), MaxRUPerSecond: new(int64(1e9)), AutoscaleRUPerDay: new(int64(1e12)),
-	})
+	_, err := cluster.UpdateDatabase(t.Context(), "app", budget)
 	require.NoError(t, err)
 	return url
+}
+
+// createElasticDatabase returns the URL of a database whose maximum rate never refuses work.
+func createElasticDatabase(t *testing.T, ruPerSecond int64) (url string) {
+	return createDatabaseWithBudget(t, kv.DatabaseUpdate{
+		RUPerSecond: &ruPerSecond, BurstRU: new(max(2000, ruPerSecond)), MaxRUPerSecond: new(int64(1e9)), AutoscaleRUPerDay: new(int64(1e12)),
+	})
 }
 
 const committingLoop = `DO $$ BEGIN FOR i IN 1..%d LOOP PERFORM count(*) FROM generate_series(1, 20000); COMMIT; END LOOP; END $$`
@@ -53,6 +57,27 @@ func TestRoutineWaitsForTheBudgetOnlyBeforeFurtherStatements(t *testing.T) {
 			if expectedCode != "" {
 				connection.Run("SET statement_timeout = '3s'")
 			}
+			require.Equal(t, expectedCode, connection.TryRun("DO $$ BEGIN "+insertBatch+ending+" END $$"))
+		})
+	}
+}
+
+func TestRoutineWaitsForTheBudgetBeforeComputationAfterItsCommit(t *testing.T) {
+	connection := sqltest.Connect(t, createElasticDatabase(t, 1))
+	connection.Run("CREATE TABLE item (description text)")
+	connection.Run("SET statement_timeout = '3s'")
+	require.Equal(t, "57014", connection.TryRun("DO $$ DECLARE hash text := ''; BEGIN "+insertBatch+" LOOP hash := md5(hash); END LOOP; END $$"))
+}
+
+func TestHardCeilingRefusesOnlyFurtherWorkOfRoutine(t *testing.T) {
+	for ending, expectedCode := range map[string]string{
+		"": "", "RAISE NOTICE 'imported %', 1 + 1;": "", "RAISE EXCEPTION 'incomplete';": "P0001", "PERFORM FROM item;": "53400",
+		"LOOP END LOOP;": "53400", "LOOP COMMIT; END LOOP;": "53400", "LOOP RAISE NOTICE 'next'; COMMIT; END LOOP;": "53400",
+	} {
+		t.Run(ending, func(t *testing.T) {
+			t.Parallel()
+			connection := sqltest.Connect(t, createDatabaseWithBudget(t, kv.DatabaseUpdate{RUPerSecond: new(int64(1)), BurstRU: new(int64(2000))}))
+			connection.Run("CREATE TABLE item (description text)")
 			require.Equal(t, expectedCode, connection.TryRun("DO $$ BEGIN "+insertBatch+ending+" END $$"))
 		})
 	}

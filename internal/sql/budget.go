@@ -37,17 +37,6 @@ func (s *Session) checkBudget() error {
 	return nil
 }
 
-// PaceRoutine delays the next transaction of an expensive routine until the debt is repaid, which holds the routine to the base rate.
-func (c *connection) PaceRoutine() error {
-	c.meter.ClassifyRunningCost()
-	if !c.meter.IsExpensiveInDebt() {
-		return nil
-	}
-	c.meter.Pause()
-	defer c.meter.Resume()
-	return c.tenant.Storage.WaitForExpensiveBudget(c.environment.StatementContext, c.meter.TakeUnreportedCost())
-}
-
 // PaceActivityQuery lets a throttled app find and cancel its statements, at the rate of its logins.
 func (c *connection) PaceActivityQuery() {
 	c.meter.Pause()

@@ -35,8 +35,6 @@ type Connection interface {
 	CheckBudget() error
 	// PaceActivityQuery replaces CheckBudget for compiler.Statement.IsActivity.
 	PaceActivityQuery()
-	// PaceRoutine precedes the first statement after a COMMIT or a ROLLBACK in a routine.
-	PaceRoutine() error
 	// RecordRepetition attributes the cost of a retry or a replay to an earlier statement than the client is executing.
 	RecordRepetition(repeated *compiler.Statement, cost admission.Cost)
 	// TimeRepetition gives such a statement a statement_timeout of its own, and stops the running one's until endRepetition.

@@ -135,12 +135,7 @@ func (h *host) EndTransaction(isCommit, isChained bool, loopCursorNames []string
 	return h.Runner.EndRoutineTransaction(isCommit, isChained)
 }
 
-func (h *host) PaceTransaction() error {
-	if !h.Runner.TakePacingFlag() {
-		return nil
-	}
-	return h.connection.PaceRoutine()
-}
+func (h *host) PaceTransaction() error { return h.environment.Meter.PaceRoutine() }
 
 func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (bool, error) {
 	return h.Runner.AdvisoryLocks.Acquire(lock, wait, (*Executor)(h).makeDeadlockCheck())

@@ -48,6 +48,7 @@ func (r *Runner) runStatement(execute func(Executor, *portal.Portal, portal.Opti
 	if !isConstant || !followsConstantQuery {
 		err = r.Verifier.verifyStatement(p, commits)
 	}
+	r.meter.EndDeferral()
 	if err == nil && commits {
 		err = r.Commit()
 	}

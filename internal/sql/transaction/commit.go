@@ -181,14 +181,8 @@ func (r *Runner) EndRoutineTransaction(isCommit, isChained bool) error {
 	r.storage.statement.Writes, r.storage.statement.AdoptSchema = true, r.storage.adoptSchema
 	r.storage.replaceTxn()
 	r.meter.SetCommitted(false)
-	r.transaction.needsPacing = true
+	r.meter.DeferAdmission()
 	return nil
-}
-
-// TakePacingFlag reports whether EndRoutineTransaction has started a transaction since the last call.
-func (r *Runner) TakePacingFlag() (needsPacing bool) {
-	needsPacing, r.transaction.needsPacing = r.transaction.needsPacing, false
-	return needsPacing
 }
 
 func (r *Runner) rollBack(event transactionEvent) {

@@ -176,8 +176,6 @@ type transaction struct {
 	statementCount int
 	// continuesRoutine is set from a routine's COMMIT or ROLLBACK until a statement other than CALL or DO starts.
 	continuesRoutine bool
-	// needsPacing is set from the COMMIT or ROLLBACK of a routine until TakePacingFlag.
-	needsPacing bool
 	// isInteractive is set once the transaction is known to outlast its first retry scope.
 	isInteractive bool
 	// isSnapshotOnly is set if the transaction has been read-only since its first query, and stays so.

@@ -1,0 +1,29 @@
+package admission
+
+// A routine's COMMIT can put its database into debt, and a refusal after it would invite a retry of committed work. So the routine asks
+// the budget again only once it has further work: at its next query or COMMIT, or after ReportThreshold of other computation.
+
+// DeferAdmission follows a routine's COMMIT or ROLLBACK.
+func (m *Meter) DeferAdmission() { m.commit.deferredUntilCost = m.totalCost + ReportThreshold }
+
+// IsAdmissionDeferred holds from DeferAdmission until EndDeferral or EndCommit.
+func (m *Meter) IsAdmissionDeferred() bool { return m.commit.deferredUntilCost != 0 }
+
+// EndDeferral returns the previous result of IsAdmissionDeferred.
+func (m *Meter) EndDeferral() (wasDeferred bool) {
+	wasDeferred, m.commit.deferredUntilCost = m.IsAdmissionDeferred(), 0
+	return wasDeferred
+}
+
+// PaceRoutine precedes each query, COMMIT and ROLLBACK of a routine. It ends a deferral, and sends any report that is due.
+func (m *Meter) PaceRoutine() error {
+	if !m.IsAdmissionDeferred() {
+		return nil
+	}
+	m.ClassifyRunningCost()
+	if m.IsExpensiveInDebt() || m.ShouldReport() {
+		return m.reporter.ReportCost(m.ctx)
+	}
+	m.EndDeferral()
+	return nil
+}
