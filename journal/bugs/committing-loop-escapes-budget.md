@@ -21,9 +21,17 @@ Refusing the routine after one burst was not built, because a long backfill in s
 
 **Tests.** `TestMaximumRateBoundsExpensiveWorkThatIsAdmittedAsCheap`, `TestCommittingLoopIsHeldToTheBaseRate`, `TestCommittingLoopAboveTheBurstFinishes` and test/bugs/containment/committing_loop_escapes_budget.
 
-## Open
+## Refusals after a `COMMIT`
 
-An independent tester (a model) found two variants, which 063643c6 has too. No fix has been tried. Both are expected failures in test/bugs/containment.
+An independent tester (a model) found two variants, which 063643c6 has too. Under a hard ceiling, the budget refused the confirmation of the empty transaction after the last `COMMIT`, so a retry would repeat
+committed work. And assignments after a `COMMIT` were not paced, so they ran in its debt and were refused.
 
-- routine_under_hard_ceiling_gets_53400_after_its_commit: the `CALL` asks home to confirm the empty transaction after the last `COMMIT`, and the budget refuses that. A retry would repeat the work.
-- backfill_with_assignments_fails_halfway: assignments after a `COMMIT` are not paced, so they run in its debt.
+**Cause.** Only the interpreter knew that the routine had not been admitted again. Cost reports, and the checks before notices, errors and results, did not.
+
+**Fix.** The meter holds that state (`internal/admission/routine.go`). Until the routine's next query or `COMMIT`, or 200 RU of computation, its requests are not refused and its cost stays unreported. It then waits, or is refused under a hard ceiling.
+It also asks if the commit's cost has not reached home yet. Ignoring the refusals was tried first, and would let a loop of notices and commits run for ever, because a refusal is free.
+
+**Cost.** Up to 200 RU run in debt after each `COMMIT`. One call of a builtin that announces no cost can still be refused by the watchdog there.
+
+**Tests.** `TestHardCeilingRefusesOnlyFurtherWorkOfRoutine`, `TestRoutineWaitsForTheBudgetBeforeComputationAfterItsCommit`, and routine_under_hard_ceiling_gets_53400_after_its_commit and
+backfill_with_assignments_fails_halfway in test/bugs/containment.
