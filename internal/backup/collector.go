@@ -112,10 +112,12 @@ func (c *Collector) CollectGarbage(ctx context.Context, node Node) (err error) {
 		err = c.deleteObsoleteLogs(ctx, shards)
 	}
 	if err == nil && slices.Contains(shards, 0) {
+		isExpiredJournalKey := func(key string) bool { return store.isExpiredJournalKey(key, maxTime) }
 		err = store.deleteUnfinishedUploads(ctx, store.clusterPrefix, func(key string) bool {
 			id, isValid := parseObjectName(path.Base(key), false)
-			return isValid && id.Time <= maxTime || manifest.IsExpiredKey(key, maxTime)
+			return isValid && id.Time <= maxTime || manifest.IsExpiredKey(key, maxTime) || isExpiredJournalKey(key)
 		})
+		err = errors.Join(err, store.deleteJournalParts(ctx, store.makeJournalPrefix(), isExpiredJournalKey))
 	}
 	return errors.Join(append(failures.causes, err)...)
 }

@@ -67,6 +67,8 @@ type export struct {
 	hasMore, needsImageJob bool
 	// endsWithOptionalImage is set if an image that only shortens replays may be the last extent of the database.
 	endsWithOptionalImage bool
+	// journalPrefix is set if the store may have an imageJournal that the advance makes obsolete.
+	journalPrefix string
 }
 
 func (c *Config) newExport(name string, storeIDs []uint64, allowsLargeImage bool) *export {
@@ -111,9 +113,7 @@ func (e *export) exportChanges(ctx context.Context) error {
 		}
 	}
 	if !e.page.State.HasGap {
-		err := e.continueChain(ctx)
-		isExpired, isReplaced := errors.Is(err, message.StatusTooOld) || errors.Is(err, kv.ErrConflict), sqlstate.HasCode(err, sqlstate.AdminShutdown)
-		if !isExpired && !isReplaced && !sqlstate.HasCode(err, sqlstate.DatabaseDropped) {
+		if err := e.continueChain(ctx); !isHistoryLost(err) {
 			return err
 		}
 	}
@@ -124,7 +124,9 @@ func (e *export) exportChanges(ctx context.Context) error {
 		// The lost history is that of a deleted database, or another node has uploaded it.
 		return e.exportChanges(ctx)
 	}
-	if e.page.Usage.StorageBytes > maxSmallDatabaseSize && !e.allowsLargeImage {
+	if err := e.resumeImage(ctx); !isHistoryLost(err) {
+		return err
+	} else if e.page.Usage.StorageBytes > maxSmallDatabaseSize && !e.allowsLargeImage {
 		return errLargeImage
 	}
 	// The image ends at a change of its own, whose time separates the commits that it has from the pending ones.
@@ -145,6 +147,12 @@ func (e *export) exportChanges(ctx context.Context) error {
 	e.advance.ClosesGap, e.advance.ResolvedVersion = true, version
 	extent := message.Extent{From: state.Cursor, To: version, FirstVersion: state.PendingVersion, FirstTime: state.PendingTime, LastTime: lastTime}
 	return e.writeGapImage(ctx, extent)
+}
+
+// isHistoryLost reports whether err means that the version of a read has expired, or that its incarnation has ended.
+func isHistoryLost(err error) bool {
+	return errors.Is(err, message.StatusTooOld) || errors.Is(err, kv.ErrConflict) ||
+		sqlstate.HasCode(err, sqlstate.AdminShutdown) || sqlstate.HasCode(err, sqlstate.DatabaseDropped)
 }
 
 // continuesFrom reports whether e.page has the database and the cursor from which earlier starts.

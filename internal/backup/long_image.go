@@ -34,7 +34,7 @@ func (e *export) writeGapImage(ctx context.Context, extent message.Extent) error
 	defer image.abort()
 	segments := newSegmentWriter(ctx, image)
 	defer segments.stop()
-	resumeKey, err := e.writeSegment(ctx, segments, nil, version, nil)
+	resumeKey, err := e.writeSegment(ctx, segments, nil, version, nil, segmentDuration)
 	if err == nil && resumeKey != nil {
 		return e.continueLongImage(ctx, segments, resumeKey, version)
 	} else if err == nil {
@@ -51,47 +51,107 @@ func (e *export) writeGapImage(ctx context.Context, extent message.Extent) error
 // Once its first segment has ended, it reads newer versions with preservedRows, and adds an extent with all changes since version.
 // Even the version of an idle database expires, with the writes of its neighbors.
 func (e *export) writeExactImage(ctx context.Context, image *extentWriter, version kv.Version) error {
-	preserved := newPreservedRows(e.log, e.page.Header.Incarnation)
-	defer preserved.values.Clear()
-	segments := newSegmentWriter(ctx, image)
-	defer segments.stop()
-	resumeKey, err := e.writeSegment(ctx, segments, nil, version, nil)
+	exact := e.newExactImage(ctx, image)
+	defer exact.stop()
+	extent := image.entry.Extent
+	resumeKey, err := e.writeSegment(ctx, exact.segments, nil, version, nil, segmentDuration)
 	if err != nil {
 		return err
 	} else if resumeKey == nil {
 		return image.finish(ctx)
-	}
-	changes, spool, err := e.startSpool(image)
-	if err != nil {
+	} else if err := exact.startChanges(); err != nil {
 		return err
 	}
-	defer spool.Close()
-	extent := &changes.entry
-	changes.observeChange = func(change *message.Change) error {
-		if extent.To == 0 {
-			extent.From, extent.FirstVersion, extent.FirstTime = image.entry.To, change.Version, change.Time
+	if e.config.Store.allowsJournals() {
+		if exact.journal, err = e.startJournal(ctx, 0, 0); err != nil {
+			return err
+		} else if err := exact.journal.records.addChange(ctx, &message.Change{Kind: journalImageExtent, Writes: extent.Append(nil)}); err != nil {
+			return err
 		}
-		extent.To, extent.LastTime = change.Version, change.Time
-		return preserved.addChange(ctx, change)
 	}
 	after, err := e.skipUnchangedVersions(ctx, version)
+	if err != nil {
+		return err
+	}
+	return exact.writeRemainingSegments(ctx, resumeKey, version, after)
+}
+
+// exactImage is the state of writeExactImage.
+type exactImage struct {
+	export    *export
+	segments  *segmentWriter
+	preserved *preservedRows
+	// changes and spool are nil before startChanges. journal may be nil.
+	changes *extentWriter
+	spool   *os.File
+	journal *imageJournal
+}
+
+// newExactImage requires a call of stop, before image.abort.
+func (e *export) newExactImage(ctx context.Context, image *extentWriter) *exactImage {
+	return &exactImage{export: e, segments: newSegmentWriter(ctx, image), preserved: newPreservedRows(e.log, e.page.Header.Incarnation)}
+}
+
+func (x *exactImage) stop() {
+	x.segments.stop()
+	x.preserved.values.Clear()
+	if x.spool != nil {
+		_ = x.spool.Close()
+	}
+	if x.journal != nil {
+		x.journal.stop()
+	}
+}
+
+func (x *exactImage) startChanges() (err error) {
+	if x.changes, x.spool, err = x.export.startSpool(x.segments.image); err == nil {
+		x.changes.observeChange = x.extendChanges
+	}
+	return err
+}
+
+func (x *exactImage) extendChanges(change *message.Change) error {
+	extent := &x.changes.entry
+	if extent.To == 0 {
+		extent.From, extent.FirstVersion, extent.FirstTime = x.segments.image.entry.To, change.Version, change.Time
+	}
+	extent.To, extent.LastTime = change.Version, change.Time
+	return nil
+}
+
+// writeRemainingSegments finishes the image from resumeKey on. x.preserved is complete for version, and no change lies between that and after.
+func (x *exactImage) writeRemainingSegments(ctx context.Context, resumeKey []byte, version, after kv.Version) (err error) {
+	e, preserved, duration := x.export, x.preserved, segmentDuration
+	if x.journal != nil {
+		duration, preserved.observePair = journalInterval, func(pair kv.Pair) error { return x.journal.addPreservedRow(ctx, pair) }
+	}
+	x.changes.observeChange = func(change *message.Change) error {
+		err := errors.Join(x.extendChanges(change), preserved.addChange(ctx, change))
+		if err != nil || x.journal == nil {
+			return err
+		}
+		return x.journal.records.addChange(ctx, change)
+	}
 	for isRead := false; err == nil && !isRead; {
-		isRead, preserved.version, preserved.remaining.Start = resumeKey == nil, version, resumeKey
-		if isRead {
+		preserved.version, preserved.remaining.Start = version, resumeKey
+		if isRead = resumeKey == nil; isRead {
 			preserved.remaining.Start = preserved.remaining.End
 		}
-		if version, err = e.spoolChanges(ctx, changes, after); err == nil {
+		if version, err = e.spoolChanges(ctx, x.changes, after); err == nil {
 			after, err = version, preserved.readKeys(ctx)
 		}
+		if err == nil && x.journal != nil {
+			err = x.journal.endSegment(ctx, &x.changes.entry)
+		}
 		if err == nil && !isRead {
-			resumeKey, err = e.writeSegment(ctx, segments, resumeKey, version, preserved)
+			resumeKey, err = e.writeSegment(ctx, x.segments, resumeKey, version, preserved, duration)
 		}
 	}
 	if err != nil {
 		return err
 	}
-	extent.header, e.advance.ResolvedVersion = message.AppendHeader(nil, e.page.Header), version
-	return e.finishWithSpool(ctx, image, changes, spool)
+	x.changes.entry.header, e.advance.ResolvedVersion = message.AppendHeader(nil, e.page.Header), version
+	return e.finishWithSpool(ctx, x.segments.image, x.changes, x.spool)
 }
 
 // skipUnchangedVersions returns the version before the first change above version. The log of the skipped ones may have expired.
@@ -109,9 +169,11 @@ func (e *export) skipUnchangedVersions(ctx context.Context, version kv.Version) 
 	return max(version, min(page.State.PendingVersion-1, page.ResolvedVersion)), nil
 }
 
-// writeSegment adds the rows from startKey on at version, for segmentDuration. It returns the next key, or nil once the last is written.
+// writeSegment adds the rows from startKey on at version, for duration. It returns the next key, or nil once the last is written.
 // preserved may be nil.
-func (e *export) writeSegment(ctx context.Context, segments *segmentWriter, startKey []byte, version kv.Version, preserved *preservedRows) (resumeKey []byte, _ error) {
+func (e *export) writeSegment(
+	ctx context.Context, segments *segmentWriter, startKey []byte, version kv.Version, preserved *preservedRows, duration time.Duration,
+) (resumeKey []byte, _ error) {
 	skipped, err := e.log.FinishCommits(ctx, e.page.Header.Incarnation, version)
 	if err != nil {
 		return nil, err
@@ -122,7 +184,7 @@ func (e *export) writeSegment(ctx context.Context, segments *segmentWriter, star
 	if preserved != nil {
 		state = preserved.replaceInState(state)
 	}
-	endTime, resumeKey := e.config.GetWallTime().Add(segmentDuration), startKey
+	endTime, resumeKey := e.config.GetWallTime().Add(duration), startKey
 	hasEnded := func() bool { return e.config.GetWallTime().After(endTime) }
 	for pairs, err := range state {
 		if err != nil {
@@ -153,7 +215,7 @@ func (e *export) continueLongImage(ctx context.Context, segments *segmentWriter,
 	defer spool.Close()
 	version, err = e.spoolChanges(ctx, changes, version)
 	for err == nil && resumeKey != nil {
-		if resumeKey, err = e.writeSegment(ctx, segments, resumeKey, version, nil); err == nil {
+		if resumeKey, err = e.writeSegment(ctx, segments, resumeKey, version, nil, segmentDuration); err == nil {
 			version, err = e.spoolChanges(ctx, changes, version)
 		}
 	}
@@ -176,13 +238,22 @@ func (e *export) continueLongImage(ctx context.Context, segments *segmentWriter,
 
 // startSpool returns a writer for the changes during image, and its temporary file, which the caller closes.
 func (e *export) startSpool(image *extentWriter) (*extentWriter, *os.File, error) {
-	spool, err := os.CreateTemp("", "baltradb-image-changes-")
+	spool, err := createSpoolFile()
 	if err != nil {
 		return nil, nil, err
-	} else if err := os.Remove(spool.Name()); err != nil {
-		return nil, nil, errors.Join(err, spool.Close())
 	}
 	return &extentWriter{config: e.config, entry: entry{database: e.database, storeID: image.entry.storeID}, spool: spool}, spool, nil
+}
+
+// createSpoolFile returns a temporary file without a name.
+func createSpoolFile() (*os.File, error) {
+	spool, err := os.CreateTemp("", "baltradb-image-changes-")
+	if err != nil {
+		return nil, err
+	} else if err := os.Remove(spool.Name()); err != nil {
+		return nil, errors.Join(err, spool.Close())
+	}
+	return spool, nil
 }
 
 // finishWithSpool finishes image and changes in one archive.

@@ -33,6 +33,8 @@ type preservedRows struct {
 	values    recordstore.Store
 	// unreadKeys await readKeys.
 	unreadKeys [][]byte
+	// observePair, if set, gets each addition to values. That then also covers the keys before remaining, which another attempt needs.
+	observePair func(kv.Pair) error
 }
 
 // newPreservedRows requires a later values.Clear.
@@ -45,13 +47,17 @@ func newPreservedRows(log kvclient.ChangeLog, incarnation kv.Version) *preserved
 
 // addChange preserves what a change above p.version writes or drops. readKeys must follow the last one.
 func (p *preservedRows) addChange(ctx context.Context, change *message.Change) error {
+	span := p.remaining
+	if p.observePair != nil {
+		span = keys.RelativeSpan
+	}
 	for _, drop := range change.Drops {
-		if err := p.addSpan(ctx, drop.Widen().Intersect(p.remaining)); err != nil {
+		if err := p.addSpan(ctx, drop.Widen().Intersect(span)); err != nil {
 			return err
 		}
 	}
 	return message.VisitWritesAndDeltas(change.Writes, func(key, _ []byte, _ bool) error {
-		if !p.remaining.Contains(key) {
+		if !span.Contains(key) {
 			return nil
 		} else if isPreserved, err := p.hasKey(key); isPreserved || err != nil {
 			return err
@@ -106,6 +112,9 @@ func (p *preservedRows) addPairs(pairs []kv.Pair) error {
 		isPreserved, err := p.hasKey(pair.Key)
 		if err == nil && !isPreserved {
 			err = p.values.Add(pair.Key, pair.Value, preservedTag)
+		}
+		if err == nil && !isPreserved && p.observePair != nil {
+			err = p.observePair(pair)
 		}
 		if err != nil {
 			return err

@@ -43,6 +43,7 @@ import (
 //	clusters/CLUSTER/rollbacks/TIME           a node has started from an old disk
 //	clusters/CLUSTER/rollbacks/recovery.*     a RangeRecovery
 //	clusters/CLUSTER/gaps/NAME                that database needs a new base image after a recovery
+//	clusters/CLUSTER/image-journals/NAME.*    a part of an imageJournal
 //	clusters/CLUSTER/manifest*                see package manifest
 //	clusters/CLUSTER/repairs/KIND.NAME        a verification has found damage
 //	clusters/CLUSTER/recent/SHARD/OBJECT      extents of the restore window

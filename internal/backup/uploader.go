@@ -556,6 +556,10 @@ func (u *Uploader) recordUpload(ctx context.Context, exported exportedJob) error
 		return nil
 	}
 	err := e.log.AdvanceBackup(ctx, &e.advance)
+	if err == nil && e.journalPrefix != "" {
+		// The collector deletes what remains.
+		_ = u.config.Store.deleteJournalParts(ctx, e.journalPrefix, func(string) bool { return true })
+	}
 	if err == nil && e.needsImageJob {
 		u.queue.addJob(jobKey{kind: jobImage, database: exported.database}, optionalImageLane, u.config.getTime(), false)
 	}

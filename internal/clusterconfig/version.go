@@ -34,6 +34,8 @@ const (
 	SpeculativeLockVersion Version = 6
 	// SizedDeletionVersion adds the size of the deleted value to a command's deletions.
 	SizedDeletionVersion Version = 6
+	// ImageJournalVersion adds the journals of long base images to the backup store.
+	ImageJournalVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )
