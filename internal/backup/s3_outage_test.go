@@ -5,7 +5,6 @@ import (
 	"context"
 	"io"
 	"net/http"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -27,10 +26,9 @@ type unavailableS3 struct {
 func (s *unavailableS3) Do(request *http.Request) (*http.Response, error) {
 	status, content := http.StatusOK, "<Result><UploadId>1</UploadId></Result>"
 	if now := time.Now(); !now.Before(s.startTime) && now.Before(s.endTime) {
-		// The delay keeps the attempts few, since each computes a checksum of its part.
-		time.Sleep(30 * time.Second)
 		status = http.StatusServiceUnavailable
 		if request.Body != nil {
+			// The next attempt must rewind the body.
 			_, _ = request.Body.Read(make([]byte, 1))
 		}
 	} else if number := request.URL.Query().Get("partNumber"); number != "" {
@@ -42,6 +40,7 @@ func (s *unavailableS3) Do(request *http.Request) (*http.Response, error) {
 
 func TestLongImageOutlastsAnOutage(t *testing.T) {
 	options := openMockS3Store(t, nil).bucket.(*s3Bucket).client.Options()
+	content := []byte(makeRandomValue(3 * minPartSize))
 	for name, testCase := range map[string]struct {
 		delay, duration time.Duration
 		// sentSize bytes are written before the outage.
@@ -49,17 +48,17 @@ func TestLongImageOutlastsAnOutage(t *testing.T) {
 		isSuccessful bool
 	}{
 		"during a part":        {delay: time.Hour, duration: 9 * time.Minute, sentSize: 2 * minPartSize, isSuccessful: true},
-		"during the commit":    {delay: time.Hour, duration: 9 * time.Minute, sentSize: 3 * minPartSize, isSuccessful: true},
-		"in the first segment": {delay: time.Second, duration: 2 * time.Minute, sentSize: 2 * minPartSize},
-		"too long":             {delay: time.Hour, duration: 15 * time.Minute, sentSize: 2 * minPartSize},
+		"during the commit":    {delay: time.Hour, duration: 9 * time.Minute, sentSize: len(content), isSuccessful: true},
+		"in the first segment": {delay: time.Second, duration: time.Minute, sentSize: 2 * minPartSize},
+		"too long":             {delay: time.Hour, duration: 11 * time.Minute, sentSize: 2 * minPartSize},
 	} {
 		t.Run(name, func(t *testing.T) {
-			content := slices.Concat(make([]byte, 2*minPartSize), []byte(makeRandomValue(1000)))
-			content = append(content, make([]byte, max(0, testCase.sentSize-len(content)))...)
 			synctest.Test(t, func(t *testing.T) {
 				server := &unavailableS3{startTime: time.Now().Add(testCase.delay), endTime: time.Now().Add(testCase.delay + testCase.duration)}
 				client := s3.New(options, func(options *s3.Options) {
 					options.HTTPClient, options.Credentials = server, aws.AnonymousCredentials{}
+					// The checksum of a part in each of hundreds of attempts takes minutes under the race detector.
+					options.RequestChecksumCalculation = aws.RequestChecksumCalculationWhenRequired
 				})
 				opened, err := s3blob.OpenBucket(context.Background(), client, "backup", nil)
 				require.NoError(t, err)

@@ -1,11 +1,13 @@
 """Promise (docs/backup.md): `backup restore` exits with 0 only if every live database has returned.
 
-Three of seven storage nodes, with two of the system range's five replicas, are paused during `backup set-store`, and all keep the former --backup-url. Each database
-then commits, and the cluster is lost 11 s later. CONTROL=1 pauses no node.
+Three of seven storage nodes are paused during `backup set-store`, and all keep the former --backup-url. Each database then commits, and the cluster is lost 11 s later.
+One run pauses every third node, whatever its replicas, and one pauses two of the system range's five replicas and another node.
+The change must end during the pause, unless that includes a majority of the system range. CONTROL=1 pauses no node.
 """
 import signal
 import tempfile
 import time
+from collections.abc import Callable
 
 from backup_helpers import run_restore, wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
@@ -16,7 +18,16 @@ from store_change import set_store
 NAMES = [f"shop{index}" for index in range(48)]
 
 
-def check() -> str | None:
+def select_every_third_node(nodes: list[dict], _system_node_ids: list[int]) -> list[dict]:
+    return nodes[::3]
+
+
+def select_system_minority(nodes: list[dict], system_node_ids: list[int]) -> list[dict]:
+    nodes = sorted(nodes, key=lambda node: node["node_id"] not in system_node_ids)
+    return nodes[:2] + nodes[-1:]
+
+
+def check_change(select_paused_nodes: Callable[[list[dict], list[int]], list[dict]]) -> str | None:
     with tempfile.TemporaryDirectory() as former_store, tempfile.TemporaryDirectory() as new_store:
         with Cluster("--query-nodes", "1", "--storage-nodes", "7", "--node-cpus", "1", "--backup-url", former_store) as cluster:
             time.sleep(20)
@@ -25,13 +36,18 @@ def check() -> str | None:
                 cluster.create_database(name)
             wait_for_upload(cluster)
             system_node_ids = list_ranges(cluster)[0]["replica_node_ids"]
-            nodes = sorted(cluster.get_nodes("storage"), key=lambda node: node["node_id"] not in system_node_ids)
-            paused_nodes = [] if IS_CONTROL else nodes[:2] + nodes[-1:]
+            paused_nodes = [] if IS_CONTROL else select_paused_nodes(cluster.get_nodes("storage"), system_node_ids)
+            has_majority = 2 * sum(node["node_id"] in system_node_ids for node in paused_nodes) < len(system_node_ids)
             for node in paused_nodes:
                 cluster.signal_node(node, signal.SIGSTOP)
-            wait_until(lambda: set_store(cluster, new_store, check=False) == 0, 90, "the change of the store")
+            if has_majority:
+                wait_until(lambda: set_store(cluster, new_store, check=False) == 0, 90, "the change of the store")
+            elif set_store(cluster, new_store, check=False) == 0:
+                return "`backup set-store` exits with 0 without a majority of the system range"
             for node in paused_nodes:
                 cluster.signal_node(node, signal.SIGCONT)
+            if not has_majority:
+                wait_until(lambda: set_store(cluster, new_store, check=False) == 0, 90, "the change of the store after the pause")
             for name in NAMES:
                 cluster.connect(name).execute("CREATE TABLE item AS SELECT 1 AS id")
             time.sleep(11)
@@ -44,4 +60,4 @@ def check() -> str | None:
     return None
 
 
-run_case(check)
+run_case(lambda: check_change(select_every_third_node) or check_change(select_system_minority))
