@@ -226,7 +226,7 @@ func (r *restoreRun) reportLaterDatabases(ctx context.Context) error {
 }
 
 // findLostDatabase takes the databases of one name, in order. It returns the one that existed at the target, if a forced recovery may have
-// lost it before the creation of the last one.
+// lost it before the creation of the last one, or has returned to the last one although that is its predecessor.
 func findLostDatabase(databases []*storedDatabase) *storedDatabase {
 	last := databases[len(databases)-1]
 	for _, database := range slices.Backward(databases) {
@@ -234,7 +234,7 @@ func findLostDatabase(databases []*storedDatabase) *storedDatabase {
 			return database.target.time < recovery.Time && recovery.CompleteUntil < database.lastTime &&
 				database.lastVersion < recovery.Version && recovery.Version <= last.lastVersion
 		})
-		if mayBeLost && database.existsAtTarget() && !last.existsAtTarget() {
+		if mayBeLost && database.existsAtTarget() && (!last.existsAtTarget() || last.hasImage && last.image.To < database.lastVersion) {
 			return database
 		}
 	}

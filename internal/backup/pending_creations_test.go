@@ -135,6 +135,33 @@ func TestDeletionOfItsNameEndsALostUnsavedDatabase(t *testing.T) {
 	require.True(t, clone.loadSavedDatabase().IsDeleted)
 }
 
+func TestRecoveredPredecessorDoesNotReplaceALostUnsavedDatabase(t *testing.T) {
+	t.Parallel()
+	source := newFixture(t, fastInterval).createDatabase("app")
+	source.commitRows(makeRows(8, 0, 1, "row"))
+	predecessor := source.createDatabase("clone")
+	beforeDeletion := predecessor.commitRows(makeRows(8, 0, 1, "predecessor"))
+	source.waitUntilUploaded()
+	source.stopUploader()
+	recoverRanges := source.SaveReplicas()
+	require.NoError(t, source.DeleteDatabase(t.Context(), "clone"))
+	clone := source.recordOverdueClone("clone")
+	target := clone.captureState(clone.id).time
+	recoverRanges()
+	recovery := RangeRecovery{Version: clone.id + 1, Time: source.GetWallTime().UnixMicro()}
+	require.NoError(t, source.config.Store.RecordRangeRecovery(t.Context(), recovery))
+	source.restartNode()
+	source.waitUntil("the versions have passed the recovery", func(Statistics) bool {
+		return predecessor.commitRows(makeRows(8, 1, 1, "recovered")).version > recovery.Version
+	})
+	source.waitUntilUploaded()
+	require.Equal(t, map[string]string{"clone": errNeverUploaded.Error()}, source.listRestoreFailures(target))
+	for at, expected := range map[time.Time]rows{beforeDeletion.time: beforeDeletion.expected, {}: predecessor.expected} {
+		restored, _ := source.recoverFleet(ClusterRestore{Name: "clone", Time: at})
+		require.Equal(t, expected, exportRows(t, restored, "clone"))
+	}
+}
+
 func TestUnsavedDatabaseFollowsTheDatabasesBeforeARollback(t *testing.T) {
 	const rollbackTime int64 = 100
 	discarded, unsaved := &storedDatabase{lastVersion: kv.Version(9), lastTime: rollbackTime - 1}, new(storedDatabase)
