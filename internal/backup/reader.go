@@ -269,7 +269,8 @@ func (r *Reader) readState(ctx context.Context, database databaseKey, target pos
 		return nil, err
 	}
 	return func(yield func([]kv.Pair, error) bool) {
-		err := r.replays.runReplay(ctx, database, chain, func(memorySize int) {
+		isSmall := func() (bool, error) { return r.config.Store.isSmallWhenDecoded(ctx, chain) }
+		err := r.replays.runReplay(ctx, database, chain, isSmall, func(memorySize int) {
 			for pairs, err := range r.replayChainOrCopies(ctx, database, chain, target, memorySize) {
 				if isMissingObject(err) && r.isChainLost(ctx, database, target, chain) {
 					err = fmt.Errorf("%w, as after \"backup set-store --abandon-former\": %w", kv.ErrHistoryMissing, err)

@@ -68,7 +68,7 @@ func TestReplaysWaitOnlyForTheirOwnDatabaseAndClass(t *testing.T) {
 			var admittedCount atomic.Int64
 			for range count {
 				go func() {
-					_ = limiter.runReplay(ctx, databaseKey{name: name}, []message.Extent{{Size: size}}, func(memorySize int) {
+					_ = limiter.runReplay(ctx, databaseKey{name: name}, []message.Extent{{Size: size}}, func() (bool, error) { return true, nil }, func(memorySize int) {
 						admittedCount.Add(1)
 						totalMemorySize.Add(int64(memorySize))
 						<-ctx.Done()
@@ -89,6 +89,28 @@ func TestReplaysWaitOnlyForTheirOwnDatabaseAndClass(t *testing.T) {
 		cancel()
 		synctest.Wait()
 	})
+}
+
+func TestClassOfAReplayFollowsItsDecodedSize(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, idleInterval)
+	for name, testCase := range map[string]struct {
+		rowCount int
+		isSmall  bool
+	}{"small": {rowCount: 1, isSmall: true}, "compressible": {rowCount: 1 + maxSmallDecodedSize>>20}} {
+		database := f.createDatabase(name)
+		version := database.commitRows(makeRows(8, 0, testCase.rowCount, string(make([]byte, 1<<20)))).version
+		state, err := f.reader.ReadVersion(t.Context(), name, database.id, version)
+		require.NoError(t, err)
+		for _, err := range state {
+			require.NoError(t, err)
+			areSmallSlotsFree := f.reader.replays.smallSlots.TryAcquire(maxSmallReplayCount)
+			require.Equal(t, testCase.isSmall, !areSmallSlotsFree, name)
+			if areSmallSlotsFree {
+				f.reader.replays.smallSlots.Release(maxSmallReplayCount)
+			}
+		}
+	}
 }
 
 func TestChainEndsBeforeAnExtentThatALateClockHasDated(t *testing.T) {
