@@ -36,6 +36,8 @@ const (
 	SizedDeletionVersion Version = 6
 	// ImageJournalVersion adds the journals of long base images to the backup store.
 	ImageJournalVersion Version = 6
+	// RequiredUploadVersion adds message.AwaitBackup.IsRequired.
+	RequiredUploadVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

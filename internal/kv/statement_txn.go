@@ -95,6 +95,8 @@ type Sequences interface {
 type SchemaWriter interface {
 	// MarkSchemaChanged makes the commit version the database's schema version.
 	MarkSchemaChanged()
+	// RequireUpload makes Commit wait until the backup has the commit or is failing, so that no recovery undoes it.
+	RequireUpload()
 	// DropSpan reclaims span after the commit, which still verifies the conditions there. The transaction must also change the schema so that no later
 	// transaction uses a key in span.
 	DropSpan(span keys.Span)

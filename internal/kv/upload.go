@@ -4,4 +4,6 @@ package kv
 // precede its acknowledgment. The zero value needs no wait.
 type PendingUpload struct {
 	Version Version
+	// IsRequired makes the wait last even if the upload is expected in time.
+	IsRequired bool
 }

@@ -36,8 +36,9 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 		return 0, err
 	}
 	t.database.ObserveVersion(version)
+	upload := t.takePendingUpload(version)
 	t.Rollback()
-	if err := t.waitForUpload(ctx); err != nil {
+	if err := t.waitForUpload(ctx, upload); err != nil {
 		return 0, err
 	}
 	return version, nil

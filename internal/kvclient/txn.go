@@ -48,6 +48,8 @@ type txn struct {
 	homeContact    homeContact
 	// uploadVersion is the highest version of a reply with message.Response.NeedsUpload, until the end of Commit.
 	uploadVersion kv.Version
+	// requiresUpload is set by RequireUpload, and outlasts a rollback to a savepoint.
+	requiresUpload bool
 
 	// lease is nil until the transaction may hold a lock or a registration.
 	lease *lease
@@ -362,7 +364,7 @@ func (t *txn) Rollback() {
 	t.writes.close()
 	t.rows.usedKeys.close()
 	t.growth.releaseBufferedSize()
-	t.reads, t.readSetSize, t.drops, t.schemaChangedAt = t.reads.recycle(), 0, nil, 0
+	t.reads, t.readSetSize, t.drops, t.schemaChangedAt, t.requiresUpload = t.reads.recycle(), 0, nil, 0, false
 	t.rows, t.conditions, t.patches = rowLocks{txn: t}, conditionSet{txn: t}, patchSet{txn: t}
 	t.sequences, t.unlocked, t.scans = sequenceClient{txn: t}, unlockedReader{txn: t}, scanPrefetcher{txn: t}
 }

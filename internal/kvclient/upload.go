@@ -2,7 +2,9 @@ package kvclient
 
 import (
 	"context"
+	"errors"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -18,14 +20,29 @@ func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) e
 		failure := sqlstate.Convert(newUnknownOutcomeError(cause))
 		failure.Severity = sqlstate.Convert(cause).Severity
 		return failure
+	} else if _, isAnswer := errors.AsType[message.Status](err); upload.IsRequired && err != nil && cause == nil && !isAnswer {
+		// If home is unreachable, a forced recovery may follow, and lose the commit.
+		return newUnknownOutcomeError(err)
 	}
 	return nil
 }
 
-// waitForUpload follows a successful commit.
-func (t *txn) waitForUpload(ctx context.Context) error {
+// RequireUpload implements kv.Txn.
+func (t *txn) RequireUpload() {
+	t.requiresUpload = t.database.client.config.Settings.IsActive(clusterconfig.RequiredUploadVersion)
+}
+
+// takePendingUpload follows a successful commit at version.
+func (t *txn) takePendingUpload(version kv.Version) kv.PendingUpload {
 	upload := kv.PendingUpload{Version: t.uploadVersion}
 	t.uploadVersion = 0
+	if t.requiresUpload {
+		return kv.PendingUpload{Version: max(upload.Version, version), IsRequired: true}
+	}
+	return upload
+}
+
+func (t *txn) waitForUpload(ctx context.Context, upload kv.PendingUpload) error {
 	if upload.Version == 0 {
 		return nil
 	} else if deferred := t.locks.options.DeferredUpload; deferred != nil {

@@ -213,9 +213,14 @@ func (*ListDeletions) GetType() Type { return TypeListDeletions }
 // Until then it gives StatusRetry.
 type AwaitBackup struct {
 	Version kv.Version
+	// IsRequired excludes the expected upload.
+	IsRequired bool
 }
 
 // GetType implements Body.
 func (*AwaitBackup) GetType() Type { return TypeAwaitBackup }
 
-func (b *AwaitBackup) codeFields(c *coder) { codeInteger(c, 1, &b.Version) }
+func (b *AwaitBackup) codeFields(c *coder) {
+	codeInteger(c, 1, &b.Version)
+	codeBool(c, 2, &b.IsRequired)
+}

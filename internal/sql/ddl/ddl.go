@@ -172,6 +172,9 @@ func (e *executor) writeChanges(before *catalog.Catalog, changes []catalog.Recor
 	if err := e.lockTables(changedTables...); err != nil {
 		return err
 	}
+	if slices.ContainsFunc(changes, func(change catalog.Record) bool { return e.committed.MayReduceAccess(e.Catalog, change.OID) }) {
+		e.Txn.RequireUpload()
+	}
 	return catalog.WriteChanges(e.Txn, changes)
 }
 

@@ -34,6 +34,9 @@ func (e *executor) setPassword(role *catalog.Role, option *pg.DefElem) error {
 	} else if verifier == nil && option.Arg != nil {
 		e.addNotice(sqlstate.SuccessfulCompletion, "empty string is not a valid password, clearing password")
 	}
+	if e.committed.GetRole(role.OID) != nil {
+		e.Txn.RequireUpload()
+	}
 	return e.storeVerifier(role.Name, verifier)
 }
 

@@ -142,7 +142,9 @@ func (a *attempt) repeatAcknowledgmentHold() {
 func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
 	return a.withLock(func() error {
 		pendingVersion, forecast := a.view.backup.PendingVersion, a.forecastBackupLocked(unknownCommitSize)
-		if pendingVersion == 0 || pendingVersion > await.Version || !forecast.isLate {
+		// The forecast has no pendingTime without a store, or in a gap.
+		mustWait := forecast.isLate || await.IsRequired && forecast.pendingTime != 0
+		if pendingVersion == 0 || pendingVersion > await.Version || !mustWait {
 			return nil
 		}
 		forecast.isUrgent = true
