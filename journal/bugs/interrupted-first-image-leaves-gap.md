@@ -13,9 +13,21 @@ It gives up at once after an error that the SDK does not retry, or once the clus
 
 **Tests.** `TestLongImageOutlastsAnOutage`, test/bugs/backup/outage_during_first_image_leaves_gap.
 
-## Open
+## Other interruptions
 
-The gap remains if such an image ends otherwise: its node stops, a directory store fails, or the store fails between the completion of the upload and its record in the manifest. The latest state is uploaded afterwards.
-The spooled changes and the preserved rows are temporary files of one process. A fix has to make them durable, or keep the change log and the first version until the image is uploaded. Neither was tried.
+**How it showed.** The gap remained if the image's node stopped, if a directory store failed, or if the store failed between the completion of the upload and its record in the manifest.
 
-The expected failure test/bugs/backup/restart_during_first_image_leaves_gap shows it.
+**Cause.** The spooled changes and the preserved rows were temporary files of one process.
+
+**Fix.** After its first segment, an image uploads both to a journal in the store, every 10 s and in the background (`imageJournal`). It then preserves the first value of every changed key, and not only of those ahead of it.
+An export whose change log has expired loads the journal of its cursor, and reads the image again from the journal's last version. The log must still have the change that ends the journal, with the same time, which excludes a journal from before a rollback.
+The advance deletes the journal, and the collector those that remain. This needs cluster version 6, because 063643c6 would not collect them.
+
+**Rejected.** Keeping the first version instead holds back the history of every database on each replica, for up to half of the restore window.
+
+**Cost.** While an image takes over 2 minutes, its changes are uploaded twice, as are the first values of its changed or dropped rows. That makes one object every 10 s. Each image that closes a gap first lists its journal.
+A resumed image uploads all rows again.
+
+**Limit.** The gap remains if the image starts again over 10 minutes after the last part that the store has. A part with a large dropped table can take that long on a slow link.
+
+**Tests.** internal/backup/image_journal_test.go, test/bugs/backup/restart_during_first_image_leaves_gap.

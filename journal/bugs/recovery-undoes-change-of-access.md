@@ -18,8 +18,16 @@ It revokes nothing, so it does not wait. Nor do the end of a protection and a fi
 
 **Tests.** `TestChangesOfAccessAreAcknowledgedAfterTheirUpload`, test/bugs/operations/recover_revives_replaced_password.
 
-## Open
+## Changes in SQL
 
-`ALTER ROLE` and `REVOKE` are commits of SQL, and are acknowledged up to 10 s before their upload. If no survivor has one either, nothing shows its loss, so a recovery cannot name it.
-A fix must make such a commit wait for the store. That adds an upload to each such statement of a migration, and needs an answer during an outage, which stops no commit today. It has not been tried.
-The expected failure is test/bugs/operations/recover_revives_role_password.
+**How it showed.** `ALTER ROLE` and `REVOKE` were acknowledged up to 10 s before their upload. If no survivor had one either, nothing showed its loss.
+
+**Fix.** A schema change compares each changed object with its committed state (`Catalog.MayReduceAccess`). That covers roles, memberships, owners, privileges, row security, policies and the security options of views, whichever statement changes them.
+Such a commit, and one that sets an existing role's password, waits for its upload through `AwaitBackup`, with a new field of cluster version 6. If home does not answer that, the client gets `40003`.
+
+**Limit.** An unreachable store stops no commit, and a revocation is no exception. So the wait ends with success where every other wait for the backup does: if the backup is failing or has a gap, and at a cancellation.
+A new body of a function or a view does not wait, even if it checks access.
+
+**Cost.** One upload for each such transaction. Grants, and changes of objects that the same transaction has created, do not wait.
+
+**Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, internal/backup/required_upload_test.go, test/bugs/operations/recover_revives_role_password.

@@ -13,7 +13,12 @@ With 150 concurrent clones of five databases, the query node peaked at 461 MiB, 
 
 **Tests.** `TestReplaysWaitOnlyForTheirOwnDatabaseAndClass`, test/bugs/backup/slow_clones_block_neighbor_restore.
 
-## Open
+## Compressible databases
 
-The class follows a chain's compressed size, so 16 clones of two repetitive databases of 600 MB fill the small class. A restore of one row took 42 s, against 1.9 s on 063643c6, which had no limit and exceeded its memory.
-An independent tester (a model) found this, and no fix has been tried. The expected failure is test/bugs/backup/compressible_clones_block_neighbor_restore.
+An independent tester (a model) found that 16 clones of two repetitive databases of 600 MB filled the small class, which followed a chain's compressed size. A restore of one row took 42 s, against 1.9 s on 063643c6.
+
+**Fix.** The index has no uncompressed size, so a replay in a small slot first decodes its chain. Beyond 8 MiB it stops, and moves to the large class.
+
+**Cost.** A chain of up to 1 MiB is read from the store twice.
+
+**Tests.** `TestClassOfAReplayFollowsItsDecodedSize`, test/bugs/backup/compressible_clones_block_neighbor_restore.

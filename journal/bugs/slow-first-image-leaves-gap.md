@@ -23,7 +23,7 @@ a [record without extents](unsaved-database-has-no-position.md), and checkpoints
 **Cost.** One read for each changed key ahead of the image, and temporary files for those values and the changes. `backup verify` exits with 1 while such an image is being uploaded.
 An attempt that really stalls is repeated later: by 0.1 s after sending at 10 MB/s, and by 70 s at 15 kB/s.
 
-**Limit.** A gap remains if the image starts after its version has expired, if it [is interrupted](interrupted-first-image-leaves-gap.md#open) after that, if its changes exceed the database's size and 1 GiB, or if their upload at its end takes over 10 minutes.
+**Limit.** A gap remains if the image starts after its version has expired, if it [is interrupted](interrupted-first-image-leaves-gap.md) for over 10 minutes, if its changes exceed the database's size and 1 GiB, or if their upload at its end takes over 10 minutes.
 
 **Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestFirstImageMovesToNewerVersionsWhileAWriteIsBlocked`, `TestPartOnASlowLinkOutlastsItsBufferedBytes`,
 `TestUnansweredPartFailsAfterItsBufferedBytes`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap and restore_omits_clone_without_image.

@@ -27,7 +27,12 @@ a forced recovery counts as its own. The undated records of 063643c6 also follow
 **Tests.** `TestUnsavedDatabaseIsTheLastOfItsNameFromItsCreation`, `TestUnsavedImportIsOlderThanItsPendingChange`, `TestDeletionOfItsNameEndsALostUnsavedDatabase`, `TestUnsavedDatabaseFollowsTheDatabasesBeforeARollback`,
 and in test/bugs/backup restore_omits_clone_with_reused_name, recovery_omits_lost_clone_with_reused_name, timestamp_restore_fails_for_later_clone and verify_fails_for_lost_clone.
 
-## Open
+## The recovered predecessor
 
-After such a recovery has suspended the predecessor, `backup restore --timestamp` within the lost clone's life exits with 0 and creates that predecessor, suspended. Its image after the recovery presumably makes it the last database of the name.
-An independent tester (a model) found this, and no fix has been tried. The expected failure is test/bugs/backup/timestamp_restore_returns_predecessor_of_lost_clone.
+An independent tester (a model) found that `backup restore --timestamp` within the lost clone's life exited with 0, and created the predecessor that the recovery had suspended.
+
+**Cause.** The predecessor's image after the recovery made it the last database of the name, and its earlier extents covered the timestamp. `findLostDatabase` considered a lost database only if the last one did not exist yet.
+
+**Fix.** It also selects a lost database that existed at the timestamp and is newer than the last one's image of that time. The restore then names the clone as failed.
+
+**Tests.** `TestRecoveredPredecessorDoesNotReplaceALostUnsavedDatabase`, test/bugs/backup/timestamp_restore_returns_predecessor_of_lost_clone.
