@@ -97,6 +97,9 @@ type Lifecycle interface {
 	ExpireConfirmation(scope ConfirmationScope)
 	// ConfirmDatabase follows Check, and verifies that the database has existed since ExpireConfirmation.
 	ConfirmDatabase(ctx context.Context) error
+	// CheckBulkConditions follows Check, and returns ErrConflict if a condition of a bulk write does not hold at the snapshot. It can
+	// take a pass over all writes, so it precedes only what the client sees.
+	CheckBulkConditions(ctx context.Context) error
 	// RequireLatestSnapshot makes the next Read see every commit so far, or else fail with ErrConflict or ErrSchemaChanged.
 	RequireLatestSnapshot()
 	// CheckWrite is Check for a statement that returns no rows, which needs no round trip if it has left no condition or

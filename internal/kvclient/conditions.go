@@ -27,9 +27,10 @@ type conditionSet struct {
 	// unlocked has those of verified that no lock protects, unless that has been widened. oldestVersion is zero or a lower bound on their versions.
 	unlocked      []unlockedCondition
 	oldestVersion kv.Version
+	bulk          bulkConditions
 	// heldAt is a version at which the conditions of the last successful findViolatedKey hold.
 	heldAt kv.Version
-	// isViolated is set once validateUnlocked has failed.
+	// isViolated is set once validateUnlocked or CheckBulkConditions has failed.
 	isViolated bool
 	// conditionArena holds their keys, which must not keep spilled rows in memory.
 	conditionArena []byte
@@ -219,6 +220,9 @@ func (c *conditionSet) verifyByEmptySpan(condition pendingCondition) bool {
 		return false
 	}
 	c.verified.add(c.emptySpans[index], message.ConditionAbsent, condition.position)
+	if !c.txn.locks.needsWriteLocks() {
+		c.bulk.add(condition.position, c.verifiedAt, 0)
+	}
 	return true
 }
 

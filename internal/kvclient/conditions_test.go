@@ -253,3 +253,60 @@ func TestConditionMustHoldAtTheSnapshotOfALaterRead(t *testing.T) {
 		}
 	}
 }
+
+func TestBulkConditionMustHoldAtTheSnapshotOfTheOutput(t *testing.T) {
+	const parentCount, childCount = 6000, 5000
+	lastParent, lastChild := makeKey(parentCount-1), makeKey(parentCount+childCount-1)
+	for name, testCase := range map[string]struct {
+		change   func(kv.Txn) error
+		expected error
+	}{
+		"deleted parent": {func(txn kv.Txn) error { return txn.Delete(lastParent) }, kv.ErrConflict},
+		"inserted key":   {func(txn kv.Txn) error { return txn.Put(lastChild, encodeNumber(2)) }, kv.ErrConflict},
+		"updated parent": {func(txn kv.Txn) error { return txn.Put(lastParent, encodeNumber(2)) }, nil},
+		"other key":      {func(txn kv.Txn) error { return txn.Put(makeKey(parentCount+childCount), encodeNumber(2)) }, nil},
+	} {
+		// An interactive transaction loses its locks, in a split database.
+		for _, isInteractive := range []bool{false, true} {
+			cluster := storagetest.NewCluster(t)
+			database := cluster.AddDatabase("test")
+			require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return loadRows(txn, parentCount) }))
+			if isInteractive {
+				cluster.SplitDatabase("test", makeKey(parentCount/2))
+			}
+			loader := beginTxn(database, isInteractive)
+			for index := range parentCount {
+				require.NoError(t, loader.Require(ctx, makeKey(index), makeViolation))
+			}
+			for index := range childCount {
+				require.NoError(t, loader.Insert(ctx, makeKey(parentCount+index), encodeNumber(1), makeViolation))
+			}
+			require.NoError(t, errors.Join(loader.Check(ctx), loader.CheckBulkConditions(ctx)))
+			if isInteractive {
+				cluster.Restart()
+			}
+			signal := []byte{keys.FirstUserIndexID + 1, 1}
+			require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return errors.Join(testCase.change(txn), txn.Put(signal, encodeNumber(3))) }))
+
+			loader.StartStatement()
+			_, err := loader.Read(ctx, []kv.Read{{Start: signal}}, kv.ReadOptions{Lock: kv.LockWait})
+			require.NoError(t, errors.Join(err, loader.Check(ctx)))
+			require.ErrorIs(t, loader.CheckBulkConditions(ctx), testCase.expected, "%s, isInteractive = %t", name, isInteractive)
+			require.ErrorIs(t, loader.RestartStatement(ctx), testCase.expected)
+			loader.Rollback()
+		}
+	}
+}
+
+func TestBulkConditionsOfUnchangedIndexesNeedOneRequest(t *testing.T) {
+	database := storagetest.NewDatabase(t)
+	loader := beginTxn(database, false)
+	defer loader.Rollback()
+	require.NoError(t, loadRows(loader, 10_000))
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put([]byte{keys.FirstUserIndexID + 1, 1}, encodeNumber(1)) }))
+	_, err := readNumber(loader, 10_000, kv.LockNone)
+	require.NoError(t, errors.Join(err, loader.Check(ctx)))
+	startCount := loader.GetRoundTripCount()
+	require.NoError(t, errors.Join(loader.CheckBulkConditions(ctx), loader.CheckBulkConditions(ctx)))
+	require.Equal(t, startCount+1, loader.GetRoundTripCount())
+}

@@ -23,9 +23,12 @@ type unlockedCondition struct {
 
 var advisorySpan = keys.MakeIndexSpan(keys.AdvisoryLockIndexID)
 
-// recordUnlocked follows the verification of conditions. Those of a bulk load are left to the commit.
+// recordUnlocked follows the verification of conditions.
 func (c *conditionSet) recordUnlocked(conditions []pendingCondition) {
-	if c.txn.locks.needsWriteLocks() || len(c.verified.wide) > 0 {
+	if c.txn.locks.needsWriteLocks() {
+		return
+	} else if len(c.verified.wide) > 0 {
+		c.bulk.add(conditions[0].position, c.heldAt, c.txn.snapshot)
 		return
 	}
 	c.oldestVersion = min(cmp.Or(c.oldestVersion, c.heldAt), c.heldAt)
@@ -39,7 +42,10 @@ func (c *conditionSet) recordUnlocked(conditions []pendingCondition) {
 
 func (c *conditionSet) discardUnlocked(savepoint kv.Savepoint) {
 	c.unlocked = slices.DeleteFunc(c.unlocked, func(condition unlockedCondition) bool { return condition.position >= savepoint })
-	c.isViolated = c.isViolated && len(c.unlocked) > 0
+	if c.bulk.position >= savepoint {
+		c.bulk = bulkConditions{}
+	}
+	c.isViolated = c.isViolated && (len(c.unlocked) > 0 || c.bulk.position != 0)
 }
 
 // validateUnlocked follows a read, and returns StatusConflict if a condition does not hold at its snapshot.

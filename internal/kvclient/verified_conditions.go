@@ -77,11 +77,16 @@ func (c *conditionSet) keepVerified(savepoint kv.Savepoint) {
 
 // verifyAgain follows the recovery of lost locks, and returns StatusConflict if a verified condition no longer
 // holds. A comparison with the snapshot would not do, because a condition is verified at the latest state. The conditions
-// of a bulk load are left to the commit.
+// of a bulk load are left to CheckBulkConditions.
 func (c *conditionSet) verifyAgain(ctx context.Context) error {
 	t := c.txn
 	var conditions []message.Mutation
 	var spans []keys.Span
+	if t.locks.needsWriteLocks() {
+		for _, element := range c.verified.wide {
+			c.bulk.add(element.Position, c.verifiedAt, 0)
+		}
+	}
 	for _, element := range slices.Concat(c.verified.locks, c.undone.locks) {
 		if element.Span.IsPoint() {
 			conditions, spans = append(conditions, message.Mutation{Key: element.Span.Start, Condition: getCondition(&element)}), append(spans, element.Span)

@@ -69,6 +69,9 @@ func (v *Verifier) Check() error {
 	if err == nil {
 		err = r.storage.Check(r.environment.StatementContext)
 	}
+	if err == nil {
+		err = r.storage.CheckBulkConditions(r.environment.StatementContext)
+	}
 	if err == nil && r.execution != executingBatch {
 		err = r.storage.ConfirmDatabase(r.environment.StatementContext)
 	}
