@@ -3,6 +3,7 @@ package kv
 import (
 	"context"
 	"errors"
+	"fmt"
 )
 
 // Sender delivers encoded requests to the leaders of ranges. It is safe for concurrent use.
@@ -20,6 +21,9 @@ type Sender interface {
 
 // ErrNotDelivered means that the target was unreachable or did not lead the range.
 var ErrNotDelivered = errors.New("request was not delivered to the range's leader")
+
+// ErrRedirected is ErrNotDelivered from a node that has answered. It may have evaluated the request, without an effect, until it lost its leadership.
+var ErrRedirected = fmt.Errorf("%w: redirected", ErrNotDelivered)
 
 // Handler serves the requests of Sender.Send on a storage node.
 type Handler interface {

@@ -27,6 +27,8 @@ const (
 	maxBackoff         = 50 * time.Millisecond
 	// maxStaleRouteDuration exceeds the time in which a leader rejects a request for a stale route.
 	maxStaleRouteDuration = 500 * time.Millisecond
+	// maxFailureDetectionDuration exceeds the time in which a silent node, or a leader without a majority, fails a request.
+	maxFailureDetectionDuration = 3 * time.Second
 	// maxCachedDatabaseCount bounds the shared handles.
 	maxCachedDatabaseCount = 50_000
 )
@@ -166,6 +168,10 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 				return err
 			}
 		}
+		// The limit on a commit stays, because no cancellation ends its resends.
+		if hasReachedNode(err) && !request.GetType().IsCommit() && c.runtime.Now()-retry.failedAt > maxFailureDetectionDuration {
+			retry = backoff{} // A leader has evaluated the request since the last failure, so that outage has ended.
+		}
 		if err := retry.wait(waitContext, c.runtime, err); err != nil {
 			if request.Flags&message.FlagResend != 0 {
 				return newUnknownOutcomeError(err)
@@ -173,6 +179,11 @@ func (c *Client) send(ctx context.Context, clusterKey []byte, request *message.R
 			return err
 		}
 	}
+}
+
+// hasReachedNode reports false if err, the failure of an attempt, may follow a slow lookup or connection attempt.
+func hasReachedNode(err error) bool {
+	return errors.Is(err, kv.ErrRedirected) || !errors.Is(err, kv.ErrNotDelivered)
 }
 
 // delayLargeRequest precedes the repetition of a request of encodedSize bytes that a busy node has not evaluated, and must receive

@@ -23,7 +23,6 @@ import (
 )
 
 var (
-	errRedirected     = fmt.Errorf("%w: redirected", kv.ErrNotDelivered)
 	errUnknownAddress = errors.New("its address is unknown")
 	errNotLeader      = errors.New("it does not lead the range")
 	errLeaderless     = errors.New("it knows no leader, so a majority of the replicas may be down or cut off")
@@ -160,7 +159,7 @@ func (r *Router) call(ctx context.Context, cached *entry, nodeID kv.NodeID, meth
 		r.recordVoter(clusterKey, voter)
 	}
 	if flags&isRedirect != 0 {
-		return nil, errRedirected
+		return nil, kv.ErrRedirected
 	}
 	return decoder.ReadRest(), decoder.Err()
 }
