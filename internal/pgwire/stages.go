@@ -2,11 +2,11 @@ package pgwire
 
 import (
 	"errors"
+	"fmt"
 	"runtime/debug"
 
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/rawio"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // A connection runs in up to three stages, each on a goroutine of its own: until its key exchange, until its login, and its session.
@@ -27,7 +27,8 @@ func (c *connection) runSafely(stage func() error) (err error) {
 	defer func() {
 		if cause := recover(); cause != nil {
 			c.server.options.Logger.Error("connection panicked", "cause", cause, "stack", string(debug.Stack()))
-			err = sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)
+			// The client gets no SQLSTATE, which would state that its last statement has not committed.
+			err = fmt.Errorf("internal error: %v", cause)
 		}
 	}()
 	return stage()

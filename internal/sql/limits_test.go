@@ -16,6 +16,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
@@ -39,11 +40,12 @@ func getMetric(t *testing.T, registry *prometheus.Registry, name string) float64
 	return 0
 }
 
-// observedSender counts requests to storage, and panics in the next one if shouldPanic is set.
+// observedSender counts requests to storage. It panics before the next one if shouldPanic is set, and after the next commit if
+// shouldPanicAfterCommit is.
 type observedSender struct {
 	kv.Sender
-	requestCount atomic.Int64
-	shouldPanic  atomic.Bool
+	requestCount                        atomic.Int64
+	shouldPanic, shouldPanicAfterCommit atomic.Bool
 }
 
 func (s *observedSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
@@ -51,7 +53,11 @@ func (s *observedSender) Send(ctx context.Context, clusterKey, request []byte) (
 		panic("injected failure")
 	}
 	s.requestCount.Add(1)
-	return s.Sender.Send(ctx, clusterKey, request)
+	reply, err := s.Sender.Send(ctx, clusterKey, request)
+	if message.Type(request[0]).IsCommit() && s.shouldPanicAfterCommit.Swap(false) {
+		panic("injected failure")
+	}
+	return reply, err
 }
 
 func connectObserved(t *testing.T) (*sqltest.Connection, *observedSender) {
@@ -102,6 +108,20 @@ func TestPanicFailsOneStatement(t *testing.T) {
 	sender.shouldPanic.Store(true)
 	require.Equal(t, "XX000", connection.TryRun("SELECT count(*) FROM t"))
 	require.Equal(t, "0", connection.Run("SELECT count(*) FROM t"))
+}
+
+func TestPanicAfterACommitReportsAnUnknownOutcome(t *testing.T) {
+	connection, sender := connectObserved(t)
+	for index, text := range []string{
+		"INSERT INTO t VALUES (1, 1)", "UPDATE t SET total = total + 1 WHERE id = 1", "BEGIN; UPDATE t SET total = 3; COMMIT",
+		"DO $$ BEGIN UPDATE t SET total = 4; COMMIT; END $$",
+	} {
+		sender.shouldPanicAfterCommit.Store(true)
+		require.Equal(t, "40003", connection.TryRun(text), text)
+		require.Equal(t, fmt.Sprint(index+1), connection.Run("SELECT total FROM t"))
+		sender.shouldPanic.Store(true)
+		require.Equal(t, "XX000", connection.TryRun("SELECT total FROM t"))
+	}
 }
 
 func TestEqualSchemasSharePlansButNotData(t *testing.T) {
@@ -221,7 +241,7 @@ func TestFailedCommitEndsBlock(t *testing.T) {
 	for _, text := range []string{"BEGIN", "BEGIN; SAVEPOINT s"} {
 		connection.Run(text + "; INSERT INTO t VALUES (1)")
 		sender.shouldPanic.Store(true)
-		require.Equal(t, "XX000", connection.TryRun("COMMIT"))
+		require.Equal(t, "40003", connection.TryRun("COMMIT"))
 		require.EqualValues(t, 'I', connection.TxStatus())
 	}
 }

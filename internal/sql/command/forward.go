@@ -82,7 +82,9 @@ func (e *Executor) forwardStatement(ctx context.Context, p *portal.Portal, optio
 	e.Runner.Autocommit.RewindStatement()
 	meter := e.environment.Meter
 	meter.Pause()
-	result, outcome := e.hotRows.Forward(ctx, owner, request)
+	var result []byte
+	var outcome hotrow.Outcome
+	e.Runner.Autocommit.RunCommit(func() { result, outcome = e.hotRows.Forward(ctx, owner, request) })
 	meter.Resume()
 	meter.RecordStorageCost(outcome.Cost)
 	if outcome.Err != nil {

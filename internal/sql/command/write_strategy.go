@@ -116,10 +116,12 @@ func (e *Executor) commitContended(p *portal.Portal, options portal.Options, row
 	meter := e.environment.Meter
 	meter.Pause()
 	defer meter.Resume()
-	outcome := e.hotRows.RunInBatch(ctx, hotrow.Statement{
+	statement := hotrow.Statement{
 		Runner: e.Runner, Row: row, SessionID: uint64(e.connection.GetBackendPID()),
 		Execute: func() (bool, error) { return e.executeInBatch(p, options, func() error { return e.startPortal(p) }) },
-	})
+	}
+	var outcome hotrow.Outcome
+	e.Runner.Autocommit.RunCommit(func() { outcome = e.hotRows.RunInBatch(ctx, statement) })
 	meter.RecordStorageCost(outcome.Cost)
 	return outcome.Err
 }

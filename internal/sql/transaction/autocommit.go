@@ -15,6 +15,8 @@ type Autocommit struct {
 	// claim is set in RunWithClaim, until the first read. contendedRow is that read if the claim has been refused.
 	claim        RowClaim
 	contendedRow *kv.Read
+	// isCommitPending is set during RunCommit, and after its panic until convertPanic.
+	isCommitPending bool
 }
 
 // RowClaim lets one statement at a time update a row in a transaction of its own.
@@ -97,6 +99,13 @@ func (a *Autocommit) ReleaseOwnLocks() {
 	r.storage.ReleaseLocks(r.environment.StatementContext)
 }
 
+// RunCommit calls commit, in which storage, a batch or another node may commit the statement.
+func (a *Autocommit) RunCommit(commit func()) {
+	a.isCommitPending = true
+	commit()
+	a.isCommitPending = false
+}
+
 // MarkCommitted follows the commit by storage or a batch, and discards the session's own storage transaction.
 func (a *Autocommit) MarkCommitted() {
 	a.runner.transaction.hasQueried = false
@@ -104,13 +113,13 @@ func (a *Autocommit) MarkCommitted() {
 }
 
 // CommitPatch is kv.Txn.CommitPatch for a statement for which IsEligible holds.
-func (a *Autocommit) CommitPatch(key, patch []byte, returnsValue bool) (kv.PatchResult, error) {
+func (a *Autocommit) CommitPatch(key, patch []byte, returnsValue bool) (result kv.PatchResult, err error) {
 	r := a.runner
 	ctx := r.environment.StatementContext
 	if ctx.Err() != nil {
 		return kv.PatchResult{}, context.Cause(ctx)
 	}
-	result, err := r.storage.CommitPatch(ctx, key, patch, returnsValue)
+	a.RunCommit(func() { result, err = r.storage.CommitPatch(ctx, key, patch, returnsValue) })
 	r.transaction.isCommitting = result.IsApplied || err != nil
 	r.meter.SetCommitted(result.IsApplied)
 	return result, err

@@ -57,7 +57,8 @@ func mayDependOnCatalog(err *sqlstate.Error) bool {
 	return false
 }
 
-// convertPanic passes on the error with which an output function, which cannot return one, panics.
+// convertPanic passes on the error with which an output function, which cannot return one, panics. Any other panic during a commit
+// leaves its outcome unknown.
 func (r *Runner) convertPanic(cause any) error {
 	r.meter.Start(r.environment.StatementContext)
 	if !r.hasRoutineEndedTransaction() {
@@ -67,6 +68,10 @@ func (r *Runner) convertPanic(cause any) error {
 		return outputError
 	}
 	r.database.Logger.Error("statement panicked", "cause", cause, "stack", string(debug.Stack()))
+	if r.transaction.isCommitting || r.Autocommit.isCommitPending {
+		r.transaction.isCommitting, r.Autocommit.isCommitPending = true, false
+		return sqlstate.Errorf(sqlstate.StatementCompletionUnknown, "the outcome of the commit is unknown").WithDetail("Internal error: %v.", cause)
+	}
 	return sqlstate.Errorf(sqlstate.InternalError, "internal error: %v", cause)
 }
 
