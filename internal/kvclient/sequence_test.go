@@ -7,9 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -69,6 +71,37 @@ func TestResentSetvalAppliesOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.NoError(t, beginTxn(setter, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: 1000, IsCalled: true}, false))
 		require.EqualValues(t, 1002, allocateValue(t, database))
+	})
+}
+
+func TestSequenceRequestsHaveNoNewFieldsBeforeFinalization(t *testing.T) {
+	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
+		canceled, cancel := context.WithCancel(ctx)
+		defer cancel()
+		losing := &replyLosingSender{cluster, message.TypeSetSequence, func() {
+			require.EqualValues(t, 1001, allocateValue(t, database))
+			cancel()
+		}}
+		var setCount, advanceCount int
+		sender := interceptingSender{losing, func(request *message.Request) *message.Response {
+			switch body := request.Body.(type) {
+			case *message.SetSequence:
+				setCount++
+				assert.Zero(t, body.Token)
+			case *message.AdvanceSequence:
+				advanceCount++
+				assert.Zero(t, body.RequestID)
+			}
+			return nil
+		}}
+		settings := clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.LateRequestVersion - 1))
+		setter, _, _, err := cluster.NewClient(kvclient.Config{Sender: sender, Settings: settings}).OpenDatabase(ctx, "test", 0)
+		require.NoError(t, err)
+		// Without a token, a cancellation must not abandon the request. Outside home, it ends the check that follows.
+		err = beginTxn(setter, false).SetSequence(canceled, testSequence, kv.SequenceState{LastValue: 1000, IsCalled: true}, false)
+		require.True(t, err == nil || errors.Is(err, context.Canceled), "error: %v", err)
+		require.EqualValues(t, 1002, allocateValue(t, setter))
+		require.Equal(t, []int{2, 1}, []int{setCount, advanceCount})
 	})
 }
 

@@ -53,14 +53,17 @@ func TestDeclarationsOfTwoBlocksLockNoCommonKey(t *testing.T) {
 		block.Run(fmt.Sprintf("DECLARE items_%d CURSOR FOR SELECT id FROM item", index))
 		locks, err := database.ListLocks(t.Context())
 		require.NoError(t, err)
+		hasExclusiveLock := false
 		for _, lock := range locks {
 			if lock.Mode != "Shared" {
+				hasExclusiveLock = true
 				if sessionID, isLocked := lockingSessionIDs[string(lock.Span.Start)]; isLocked {
 					require.Equal(t, sessionID, lock.SessionID, "%s lock of key %x", lock.Mode, lock.Span.Start)
 				}
 				lockingSessionIDs[string(lock.Span.Start)] = lock.SessionID
 			}
 		}
+		require.True(t, hasExclusiveLock, "block %d has the locks %v", index, locks)
 		block.Run("COMMIT")
 	}
 }
