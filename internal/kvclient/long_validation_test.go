@@ -1,13 +1,17 @@
 package kvclient_test
 
 import (
+	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -67,10 +71,10 @@ type longValidation struct {
 const longValidationRowCount = 5_000
 
 // prepareLongValidation calls intercept for the requests of the commit.
-func prepareLongValidation(t *testing.T, intercept func(longValidation, *message.Request) *message.Response) longValidation {
+func prepareLongValidation(t *testing.T, version clusterconfig.Version, intercept func(longValidation, *message.Request) *message.Response) longValidation {
 	var prepared longValidation
 	var isPrepared atomic.Bool
-	cluster, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+	cluster, database := openInterceptedDatabaseAtVersion(t, version, func(request *message.Request) *message.Response {
 		if !isPrepared.Load() {
 			return nil
 		}
@@ -114,7 +118,7 @@ func TestLongValidationOfTwoPhaseCommitPrecedesItsVersion(t *testing.T) {
 			var hasLongValidation bool
 			var readKeyError, unreadKeyError error
 			var block kv.Txn
-			report := prepareLongValidation(t, func(report longValidation, request *message.Request) *message.Response {
+			report := prepareLongValidation(t, clusterconfig.LatestVersion, func(report longValidation, request *message.Request) *message.Response {
 				if takeVersion, ok := request.Body.(*message.TakeVersion); ok {
 					hasLongValidation = takeVersion.HasLongValidation
 				} else if request.GetType() == message.TypeRegister {
@@ -149,7 +153,7 @@ func TestLongValidationOfTwoPhaseCommitPrecedesItsVersion(t *testing.T) {
 }
 
 func TestLongValidationWaitsForWriteLocksWithoutReadLocks(t *testing.T) {
-	report := prepareLongValidation(t, func(_ longValidation, request *message.Request) *message.Response {
+	report := prepareLongValidation(t, clusterconfig.LatestVersion, func(_ longValidation, request *message.Request) *message.Response {
 		if acquire, ok := request.Body.(*message.Acquire); ok {
 			require.False(t, acquire.IsRecovery, "the read locks precede the write locks")
 		}
@@ -163,7 +167,7 @@ func TestLongValidationWaitsForWriteLocksWithoutReadLocks(t *testing.T) {
 
 func TestFailedCommitReleasesItsValidationLocks(t *testing.T) {
 	for status, expectedError := range map[message.Status]error{message.StatusSchemaChanged: kv.ErrSchemaChanged, message.StatusLockUnavailable: kv.ErrConflict} {
-		report := prepareLongValidation(t, func(_ longValidation, request *message.Request) *message.Response {
+		report := prepareLongValidation(t, clusterconfig.LatestVersion, func(_ longValidation, request *message.Request) *message.Response {
 			if request.GetType() == message.TypeRegister {
 				return &message.Response{Status: status}
 			}
@@ -172,5 +176,53 @@ func TestFailedCommitReleasesItsValidationLocks(t *testing.T) {
 		_, err := report.txn.Commit(ctx)
 		require.ErrorIs(t, err, expectedError)
 		require.NoError(t, report.putWithTimeout(0, 4*time.Second))
+	}
+}
+
+func TestLongValidationFollowsItsVersionBeforeFinalization(t *testing.T) {
+	for _, hasConflict := range []bool{false, true} {
+		var hasLongValidation bool
+		report := prepareLongValidation(t, clusterconfig.SpeculativeLockVersion-1, func(_ longValidation, request *message.Request) *message.Response {
+			assert.False(t, request.Locker != nil && request.Locker.IsSpeculative, "an older node would ignore IsSpeculative")
+			if takeVersion, ok := request.Body.(*message.TakeVersion); ok {
+				hasLongValidation = takeVersion.HasLongValidation
+			}
+			return nil
+		})
+		changedKey, expectedError := longValidationRowCount, error(nil)
+		if hasConflict {
+			changedKey, expectedError = 0, kv.ErrConflict
+		}
+		putKey(t, report.other, changedKey, encodeNumber(2))
+		_, err := report.txn.Commit(ctx)
+		require.ErrorIs(t, err, expectedError)
+		require.True(t, hasLongValidation)
+	}
+}
+
+func TestBlockThatAValidationHasPassedWaitsOnlyAtItsCommit(t *testing.T) {
+	// The second key makes the block's commit two-phase.
+	for _, otherKey := range []int{longValidationRowCount, secondRangeKey + 1} {
+		var block kv.Txn
+		var lockError, commitError error
+		report := prepareLongValidation(t, clusterconfig.LatestVersion, func(_ longValidation, request *message.Request) *message.Response {
+			if request.GetType() == message.TypeRegister {
+				_, lockError = readNumber(block, otherKey, kv.LockNoWait)
+				lockError = errors.Join(lockError, block.Put(makeKey(otherKey), encodeNumber(2)))
+				limited, cancel := context.WithTimeout(ctx, 50*time.Millisecond)
+				defer cancel()
+				startCount := block.GetRoundTripCount()
+				_, commitError = block.Commit(limited)
+				assert.LessOrEqual(t, block.GetRoundTripCount()-startCount, 1, "the commit must wait in its first request")
+			}
+			return nil
+		})
+		block = report.beginWritingBlock(t, 0)
+		version, err := report.txn.Commit(ctx)
+		require.NoError(t, errors.Join(err, lockError))
+		require.ErrorIs(t, commitError, context.DeadlineExceeded)
+		blockVersion, err := block.Commit(ctx)
+		require.NoError(t, err)
+		require.Greater(t, blockVersion, version)
 	}
 }

@@ -8,9 +8,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
 
@@ -32,9 +35,14 @@ func (s interceptingSender) Send(ctx context.Context, clusterKey, encoded []byte
 }
 
 func openInterceptedDatabase(t *testing.T, intercept func(*message.Request) *message.Response) (*storagetest.Cluster, kv.Database) {
-	cluster := storagetest.NewCluster(t)
+	return openInterceptedDatabaseAtVersion(t, clusterconfig.LatestVersion, intercept)
+}
+
+func openInterceptedDatabaseAtVersion(t *testing.T, version clusterconfig.Version, intercept func(*message.Request) *message.Response) (*storagetest.Cluster, kv.Database) {
+	settings := clusterconfig.NewCache(clusterconfig.MakeInitialSettings(version))
+	cluster := storagetest.NewClusterWithConfig(t, concurrency.Config{Clock: clock.System, Settings: settings})
 	cluster.AddDatabase("test")
-	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: interceptingSender{cluster, intercept}}).OpenDatabase(ctx, "test", 0)
+	database, _, _, err := cluster.NewClient(kvclient.Config{Sender: interceptingSender{cluster, intercept}, Settings: settings}).OpenDatabase(ctx, "test", 0)
 	require.NoError(t, err)
 	return cluster, database
 }

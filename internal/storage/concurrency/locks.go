@@ -307,6 +307,7 @@ func (a *attempt) checkCommitLocksLocked(commit *message.Commit) error {
 	if a.lockOwner == nil {
 		a.becomeOwnerLocked(&message.Locker{Writes: true, IsReplayable: true})
 	}
+	a.lockOwner.PrepareCommit()
 	return a.acquireLocked(a.locks)
 }
 

@@ -95,7 +95,9 @@ func (a *attempt) register(register *message.Register) error {
 	err := a.withLock(func() error {
 		if !a.hasLocker() {
 			return message.StatusLocksLost
-		} else if err := a.acquireListedLocked(a.locks[:0]); err != nil {
+		}
+		a.lockOwner.PrepareCommit()
+		if err := a.acquireListedLocked(a.locks[:0]); err != nil {
 			return err
 		}
 		a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)

@@ -56,7 +56,7 @@ func (t *Table) listEdges(waiter *Owner) (edges []edge) {
 		}
 	})
 	for _, reader := range waiter.yieldedTo {
-		if !reader.isEnded {
+		if waiter.awaitsReader(reader) {
 			*getEdge(reader) = edge{waiter: waiter, holder: reader, isHeld: true, isFirm: true, isCertain: true, isLikely: true, isVisible: !reader.isRestartedStatement()}
 		}
 	}

@@ -150,7 +150,7 @@ func (t *Table) submit(owner *Owner, locks []*lock, isNoWait bool, now time.Dura
 	switch previous := owner.request; {
 	case len(locks) == 0 && previous != nil && previous.isEmpty(), previous != nil && slices.EqualFunc(previous.locks, locks, haveSameTarget):
 		return Waiting
-	case len(locks) == 0 && (previous != nil || len(owner.yieldedTo) == 0):
+	case len(locks) == 0 && (previous != nil || !slices.ContainsFunc(owner.yieldedTo, owner.awaitsReader)):
 		// A read repeats its first request on the way to the one that it waits for.
 		return Granted
 	case len(locks) == 0:
@@ -236,7 +236,7 @@ func (t *Table) evaluate(waiter *Owner, isNoWait bool, now time.Duration) {
 		}
 	})
 	for _, reader := range waiter.yieldedTo {
-		if !reader.isEnded {
+		if waiter.awaitsReader(reader) {
 			holders = addHolder(holders, holderConflict{reader, serializationConflict})
 		}
 	}
@@ -298,7 +298,7 @@ func (t *Table) grant(owner *Owner, now time.Duration) {
 		t.absorb(added)
 		owner.locks = append(owner.locks, added)
 	}
-	owner.activeAt, owner.busyAt, owner.yieldedTo = now, now, nil
+	owner.activeAt, owner.busyAt = now, now
 }
 
 // absorb removes the owner's locks that a newly granted one makes needless, and learns which reads precede a write.

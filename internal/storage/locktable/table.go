@@ -95,9 +95,11 @@ type Owner struct {
 	outcome Outcome
 	// dependents are waiters to settle when this owner's locks or request change. It may hold former ones.
 	dependents []*Owner
-	// yieldedTo are the owners whose reads pass this owner's write and table locks. It gets no grant until they have ended.
+	// yieldedTo are the owners whose reads pass this owner's write and table locks. It cannot commit until they have ended.
 	yieldedTo []*Owner
-	isEnded   bool
+	// precedesCommit is set from PrepareCommit until the next request.
+	precedesCommit bool
+	isEnded        bool
 }
 
 // Find returns the owner of a transaction, or nil. The table may be nil.
@@ -121,7 +123,7 @@ func (t *Table) Enter(txnID uint64, locker *message.Locker, now time.Duration) *
 		owner = &Owner{txnID: txnID, arrival: t.IssueSerial(), runningSince: now}
 		owner.token, t.owners[txnID] = t.tokenBase+owner.arrival<<1|1, owner
 	}
-	owner.locker = *locker
+	owner.locker, owner.precedesCommit = *locker, false
 	owner.locker.Locks, owner.locker.RetainedReads = nil, nil
 	owner.hasUncheckedKeys = !locker.HasCheckedKeys && !locker.IsCommitting && locker.HasBulkWrite()
 	owner.isAdmitted = owner.isAdmitted || locker.SkipsAdmission
@@ -168,6 +170,15 @@ func (t *Table) IssueSerial() uint64 {
 
 // GetGrantSerial returns the serial of the owner's last new lock. A commit with a higher one has respected its locks.
 func (o *Owner) GetGrantSerial() uint64 { return o.grantSerial }
+
+// PrepareCommit precedes the Acquire of a commit, which then waits for every reader that has passed the owner's locks.
+func (o *Owner) PrepareCommit() { o.precedesCommit = true }
+
+// awaitsReader reports whether the owner's request waits for reader, an element of yieldedTo. Another lock of the owner could close the same
+// deadlock again, but a speculative reader already has all of its locks.
+func (o *Owner) awaitsReader(reader *Owner) bool {
+	return !reader.isEnded && (o.precedesCommit || !reader.locker.IsSpeculative)
+}
 
 // Pin keeps the owner's locks until Unpin. It reports false, and does nothing, while a reader has passed them.
 func (o *Owner) Pin() bool {

@@ -255,6 +255,28 @@ func TestSpeculativeRequestEndsAndSparesAnIdleHolder(t *testing.T) {
 	}
 }
 
+func TestHolderWaitsForASpeculativeReaderOnlyAtItsCommit(t *testing.T) {
+	f := newFixture(t)
+	holder, reader := f.begin(), f.begin()
+	require.Equal(t, Granted, holder.acquire(makeLock(message.ModeWrite, 1)))
+	reader.locker.IsSpeculative = true
+	require.Equal(t, Waiting, reader.acquire(makeLock(message.ModeShared, 1)))
+	f.advance(optionalWaitTimeout)
+	require.Equal(t, Granted, reader.poll())
+
+	holder.locker.IsNoWait = true
+	require.Equal(t, Granted, holder.acquire(makeLock(message.ModeRow, 2)))
+	holder.locker.IsNoWait = false
+	require.Equal(t, Granted, holder.acquire())
+	owner := f.Find(holder.id)
+	require.False(t, owner.Pin())
+	owner.PrepareCommit()
+	require.Equal(t, Waiting, f.Acquire(owner, nil, f.now))
+	reader.commit()
+	require.Equal(t, Granted, holder.poll())
+	require.True(t, owner.Pin())
+}
+
 func TestSpeculativeRequestPassesNoPinnedHolder(t *testing.T) {
 	f := newFixture(t)
 	holder, waiter := f.begin(), f.begin()
