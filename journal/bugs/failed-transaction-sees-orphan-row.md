@@ -24,7 +24,16 @@ Adding them to the read set was rejected: condensing that set would make a large
 
 **Tests.** `TestConditionMustHoldAtTheSnapshotOfALaterRead` and test/bugs/transactions/failed_transaction_sees_deleted_parent.
 
-## Open
+## Bulk writes
 
-The list holds about 5,000 conditions. Later ones are left to the commit, so a bulk load that ends in an error or `ROLLBACK` can still see such a row.
-test/bugs/transactions/failed_bulk_load_sees_deleted_parent shows it.
+**How it showed.** The list holds about 5,000 conditions, and later ones were left to the commit. So were those of a bulk write whose block had lost its locks.
+
+**Fix.** The write buffer has every condition. Before the client sees an outcome at a snapshot at which they have not been verified, the coordinator asks home whether any of their indexes has changed.
+If so, it verifies all of them at that snapshot (`internal/kvclient/bulk_conditions.go`). It uses only requests that 063643c6 serves.
+
+**Rejected.** A pass after each read is quadratic for a `COPY` whose trigger reads. A check of each index's span fails beside any other insert, and scans a large parent table.
+
+**Cost.** One round trip per such output, and one more read of every condition's key if another transaction has written one of those indexes. A commit needs neither.
+A transaction that streams many results after a bulk write, beside other writers of its tables, repeats that pass for each of them.
+
+**Tests.** `TestBulkConditionMustHoldAtTheSnapshotOfTheOutput`, `TestBulkConditionsOfUnchangedIndexesNeedOneRequest` and test/bugs/transactions/failed_bulk_load_sees_deleted_parent.

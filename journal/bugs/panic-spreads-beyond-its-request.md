@@ -20,7 +20,7 @@ Many goroutines that handle one tenant's data had no `recover`.
 | An HTTP connection | It finishes once. A login has no goroutine of its own any more. |
 | The backup's jobs, manifest maintenance, verification and collection; the preparation of a snapshot's table | The job fails, and is retried like one with an error. Some of their inner goroutines, such as those that fetch objects, remain fatal. |
 | The Raft loop, and the timers of a lock table | Fatal by design: their state is shared, or may be half changed. |
-| A session, between a commit's request and its reply to the client | Unchanged: `XX000`, which can follow a commit. |
+| A session, between a commit's request and its reply to the client | `40003`, also for a patch, a batch or a forwarded statement. Outside a statement, the connection closes without an error message. |
 
 Builds with the tag `invariants` recover in none of the new places, so that an assertion still fails a test.
 
@@ -39,5 +39,5 @@ Builds with the tag `invariants` recover in none of the new places, so that an a
 
 **Cost.** A write that panics restarts its range's leadership on the same node, which interrupts the range's other databases like a split.
 
-**Tests.** `TestPanicAfterAProposalReportsItsOutcome`, `TestPanicBeforeAProposalDiscardsTheView`, `TestResignedLeadershipIsReplaced`, `TestPanicOfAHandlerFailsOnlyItsCall` and
+**Tests.** `TestPanicAfterAProposalReportsItsOutcome`, `TestPanicBeforeAProposalDiscardsTheView`, `TestResignedLeadershipIsReplaced`, `TestPanicAfterACommitReportsAnUnknownOutcome`, `TestPanicOfAHandlerFailsOnlyItsCall` and
 `TestPanicOfABackgroundRequestKeepsTheOutcomeOfItsCommit`. The other rows have no test.

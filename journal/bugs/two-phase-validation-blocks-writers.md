@@ -18,16 +18,29 @@ A commit that failed after its validation, as after unrelated DDL, kept the read
 **Failed attempts.** Waiting for a block's write lock fails the statement with `55P03` behind an idle block, where it can commit first. Validating at the version after 1 s kept the bug for that case.
 There, a statement of 2 s twice took over 150 s, once on 063643c6: two traces showed validations of 14 s that ended in an abort, presumably by a change of leadership.
 
-**Cost.** Three more round trips. A write that would have made such a commit fail now waits for it, and so does the next lock of a block whose write it has passed.
+**Cost.** Three more round trips. A write that would have made such a commit fail now waits for it, and so does the commit of a block whose write it has passed.
 A statement runs again if another commit or a table lock keeps it from its read locks for 1 s.
 
 **Tests.** `TestLongValidationOfTwoPhaseCommitPrecedesItsVersion`, `TestLongValidationWaitsForWriteLocksWithoutReadLocks`, `TestFailedCommitReleasesItsValidationLocks`, `TestSpeculativeRequestEndsAndSparesAnIdleHolder`,
 `TestSpeculativeRequestPassesNoPinnedHolder`, test/bugs/backup/two_phase_validation_blocks_writers, and in test/bugs/transactions waiting_commit_blocks_writers_of_its_source, restarted_report_keeps_validation_locks,
 long_validation_fails_beside_old_storage and validation_beside_idle_block_spares_writers. The cluster simulation takes this path for every validation in a third of its seeds.
 
-## Open
+## `NOWAIT` failed for a free row
 
-An independent tester (a model) found these, and no fix has been tried. Both are expected failures in test/bugs/transactions.
+**Found by** an independent tester (a model), as a regression of the fix.
 
-- nowait_fails_after_validation_reads_past_block, which 063643c6 passes: a block whose write the validation has passed waits for it at every lock, so `NOWAIT` fails for a free row. The fix stays, because all writers of the database stalled without it.
-- long_validation_gets_57P03_after_leader_restart, also in 063643c6: the time for which a new leader evaluates the resent validation counts as an outage.
+**Cause.** A block whose write the validation had passed waited for it at every lock, like a block that yields in a deadlock.
+
+**Fix.** It waits only at its commit. The validating transaction already has all of its locks, so the block's further locks conflict with those in the usual way.
+
+**Tests.** `TestHolderWaitsForASpeculativeReaderOnlyAtItsCommit`, `TestBlockThatAValidationHasPassedWaitsOnlyAtItsCommit` and test/bugs/transactions/nowait_fails_after_validation_reads_past_block.
+
+## `57P03` beside a majority
+
+**Found by** an independent tester (a model). 063643c6 has the bug too.
+
+**Cause.** The 10 s of an outage counted from a request's first failure, so they included the time for which the next leader evaluated it.
+
+**Fix.** An attempt that has reached a node and lasted over 3 s starts those 10 s again. A silent node, or a leader without a majority, fails a request sooner. The final request of a commit is short, and keeps its limit.
+
+**Tests.** `TestLongEvaluationBetweenLeaderChangesIsNoOutage` and test/bugs/transactions/long_validation_gets_57P03_after_leader_restart.
