@@ -38,6 +38,8 @@ const (
 	ImageJournalVersion Version = 6
 	// RequiredUploadVersion adds message.AwaitBackup.IsRequired.
 	RequiredUploadVersion Version = 6
+	// SuccessorVersion adds membership.Member.IsUnmoved, and the procedure that lists a node's replaced peers.
+	SuccessorVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

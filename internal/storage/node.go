@@ -14,6 +14,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/backup"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -215,7 +216,11 @@ func (n *node) startServing(ctx context.Context) (err error) {
 		return fmt.Errorf("cannot use %s: %w", n.config.DataDirectory, err)
 	}
 	if err := n.updateRecord(func(record *nodeRecord) error {
-		record.StartCount++
+		if record.StartCount++; record.StartCount == 1 {
+			record.JoinAddress = n.address
+		} else if record.JoinAddress != n.address {
+			record.JoinAddress = ""
+		}
 		return nil
 	}); err != nil {
 		return err
@@ -226,6 +231,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	local := membership.Member{
 		NodeID: n.id, Address: n.address, FailureDomain: n.config.FailureDomain, StartID: rand.Uint64(),
 		StartCount: record.StartCount, StartTime: time.Now().UnixMilli(), IsDraining: record.IsDraining,
+		IsUnmoved: record.JoinAddress != "" && n.settings.IsActive(clusterconfig.SuccessorVersion),
 	}
 	n.router = routing.NewRouter(n.endpoint, []string{n.address})
 	if err := n.followBackupSetting(ctx, record.Identity.ClusterID); err != nil {

@@ -37,6 +37,7 @@ func (n *node) registerProcedures() {
 	control.AnnounceProcedure.HandleNode(n.mux, n.handleAnnouncement)
 	loadDiskVersionsProcedure.HandleNode(n.mux, n.diskVersions.handleLoad)
 	saveDiskVersionProcedure.HandleNode(n.mux, n.diskVersions.handleSave)
+	listReplacedPeersProcedure.HandleNode(n.mux, n.handleListReplacedPeers)
 	saveInStoreProcedure.HandleNode(n.mux, n.handleSaveInStore)
 	control.SaveReplicaVersionsProcedure.HandleRange(n.mux, n.handleSaveReplicaVersions)
 	control.DrainProcedure.HandleNode(n.mux, n.handleDrain)

@@ -3,23 +3,34 @@ package storage
 import (
 	"context"
 	"slices"
+	"sync"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/membership"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
+// listReplacedPeersProcedure returns peerRecord.StartCount of each peer at whose address a node has joined the cluster.
+var listReplacedPeersProcedure = control.Procedure[control.None, map[kv.NodeID]uint64]("ListReplacedPeers")
+
 // peerRecord lets a restarted node recognize a replaced peer, which gossip has forgotten and which will never check its disk.
 type peerRecord struct {
 	// Address is the last at which gossip listed the peer. It is empty for a peer that has been down since the upgrade from 063643c6.
 	Address string
+	// StartCount identifies the peer's last start that gossip listed as live. It is zero if there was none.
+	StartCount uint64 `json:",omitempty"`
+	// LastNodeID was read after that start, so a node with a higher ID has joined later. It is zero until the read has succeeded.
+	LastNodeID kv.NodeID `json:",omitempty"`
 	// IsAddressReused means that an existing node has moved to Address, so that a later node there does not replace the peer.
 	IsAddressReused bool `json:",omitempty"`
 	// IsReplaced means that a node has joined the cluster at Address or, if that is empty, at any address.
 	IsReplaced bool `json:",omitempty"`
 }
+
+func (p peerRecord) hasKnownSuccessor() bool { return p.IsReplaced && p.Address != "" }
 
 // trackReplacedPeers keeps nodeRecord.Peers current, and ends the store's wait for the replaced ones.
 func (n *node) trackReplacedPeers(ctx context.Context) {
@@ -28,6 +39,9 @@ func (n *node) trackReplacedPeers(ctx context.Context) {
 		peers, isChanged := updatePeerRecords(n.id, n.getRecord().Peers, n.store.ListPeers(), view)
 		if n.store.IsWithheld() {
 			n.reportReplacedPeers(ctx, peers, view)
+			n.queryReplacedPeers(ctx, peers, view)
+		} else if n.fillLastNodeIDs(ctx, peers) {
+			isChanged = true
 		}
 		if isChanged {
 			if err := n.updateRecord(func(record *nodeRecord) error {
@@ -45,13 +59,71 @@ func (n *node) trackReplacedPeers(ctx context.Context) {
 	}
 }
 
+// fillLastNodeIDs reports whether it has set a missing peerRecord.LastNodeID.
+func (n *node) fillLastNodeIDs(ctx context.Context, peers map[kv.NodeID]peerRecord) bool {
+	ctx, cancel := context.WithTimeout(ctx, witnessInterval)
+	defer cancel()
+	readLastNodeID, isChanged := sync.OnceValues(func() (kv.NodeID, error) { return n.allocator.readLastNodeID(ctx) }), false
+	for nodeID, peer := range peers {
+		if peer.StartCount == 0 || peer.LastNodeID != 0 {
+			continue
+		}
+		var err error
+		if peer.LastNodeID, err = readLastNodeID(); err != nil {
+			n.logger.Debug("cannot read the last node ID", "error", err)
+			return false
+		}
+		peers[nodeID], isChanged = peer, true
+	}
+	return isChanged
+}
+
+func (n *node) handleListReplacedPeers(context.Context, control.None) (map[kv.NodeID]uint64, error) {
+	startCounts := map[kv.NodeID]uint64{}
+	for nodeID, peer := range n.getRecord().Peers {
+		if peer.hasKnownSuccessor() {
+			startCounts[nodeID] = peer.StartCount
+		}
+	}
+	return startCounts, nil
+}
+
+// queryReplacedPeers adopts what the live peers have recorded, unless this node has seen a later start of the replaced one.
+// A successor depends on that, because it may never have seen its predecessor.
+func (n *node) queryReplacedPeers(ctx context.Context, peers map[kv.NodeID]peerRecord, view *membership.View) {
+	for _, member := range view.Members {
+		if _, isPeer := peers[member.NodeID]; !isPeer || !member.IsLive || !n.settings.IsActive(clusterconfig.SuccessorVersion) {
+			continue
+		}
+		n.background.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, replicaProbeTimeout)
+			defer cancel()
+			// The next round repeats a failed call.
+			startCounts, _ := listReplacedPeersProcedure.CallNode(ctx, n.endpoint, member.Address, member.NodeID, control.None{})
+			for _, nodeID := range selectReplacedPeers(peers, startCounts, view) {
+				n.store.ReportReplacement(nodeID, replica.KnownReplacement)
+			}
+		})
+	}
+}
+
+// selectReplacedPeers returns the entries of startCounts, a result of listReplacedPeersProcedure, that peers and view do not contradict.
+func selectReplacedPeers(peers map[kv.NodeID]peerRecord, startCounts map[kv.NodeID]uint64, view *membership.View) (nodeIDs []kv.NodeID) {
+	for nodeID, startCount := range startCounts {
+		if member, _ := view.FindMember(nodeID); !member.IsLive && startCount >= peers[nodeID].StartCount {
+			nodeIDs = append(nodeIDs, nodeID)
+		}
+	}
+	return nodeIDs
+}
+
 // reportReplacedPeers also looks for successors that have no ID yet. They need the system range, which may be waiting for this node.
 func (n *node) reportReplacedPeers(ctx context.Context, peers map[kv.NodeID]peerRecord, view *membership.View) {
 	silentIDsByAddress := map[string][]kv.NodeID{}
 	for nodeID, peer := range peers {
 		switch member, _ := view.FindMember(nodeID); {
 		case member.IsLive || peer.IsAddressReused:
-		case peer.IsReplaced && peer.Address != "":
+		case peer.hasKnownSuccessor():
 			n.store.ReportReplacement(nodeID, replica.KnownReplacement)
 		case peer.IsReplaced:
 			n.store.ReportReplacement(nodeID, replica.PresumedReplacement)
@@ -94,18 +166,24 @@ func updatePeerRecords(
 	records := map[kv.NodeID]peerRecord{}
 	for _, peer := range peers {
 		record := stored[peer.NodeID]
-		if member, isKnown := view.FindMember(peer.NodeID); member.IsLive || isKnown && record.Address == "" {
+		switch member, isKnown := view.FindMember(peer.NodeID); {
+		case member.IsLive && member.StartCount == record.StartCount && member.Address == record.Address:
+			record.IsReplaced, record.IsAddressReused = false, false
+		case member.IsLive:
+			record = peerRecord{Address: member.Address, StartCount: member.StartCount}
+		case isKnown && record.Address == "":
 			record = peerRecord{Address: member.Address}
 		}
 		for _, other := range view.Members {
-			// Only in its first start is a node known to be at the address at which it joined. A reboot may assign it any other.
-			isNew := other.StartCount == 1 && other.NodeID > peer.NodeID && other.NodeID != localID
+			// A reboot may assign any address to a node, and the peer may have used the one at which an earlier node had joined.
+			hasJoinedLater := other.IsUnmoved && record.LastNodeID != 0 && other.NodeID > record.LastNodeID
+			isNew := (other.StartCount == 1 || hasJoinedLater) && other.NodeID > peer.NodeID
 			switch {
 			case !other.IsLive || other.NodeID == peer.NodeID || record.IsReplaced || record.IsAddressReused:
 			case other.Address == record.Address:
 				record.IsReplaced, record.IsAddressReused = isNew, !isNew
 			case record.Address == "":
-				record.IsReplaced = isNew && !isPeer(other.NodeID)
+				record.IsReplaced = isNew && other.NodeID != localID && !isPeer(other.NodeID)
 			}
 		}
 		records[peer.NodeID], isChanged = record, isChanged || record != stored[peer.NodeID]

@@ -45,15 +45,31 @@ The local node is now no successor (test/bugs/replication/restored_volume_takes_
 | A node waited for a peer that had been drained and stopped while the node was down (test/bugs/replication/rebooted_node_awaits_drained_peer). | It suffices to hear the voters of newer descriptors that cover the replica's keys, if another voter has applied each. |
 
 A presumed successor ends only the wait of a confirmed disk, which 063643c6 served without any successor. A rolled-back volume with an outdated confirmation still votes if an empty node runs at the intact peer's address:
-two of three disks have then lost the commits, as far as any node can tell. A node that sees a successor only after that one has restarted keeps waiting. No message changes.
+two of three disks have then lost the commits, as far as any node can tell. No message changes.
 The tests are `TestOnlyANewNodeReplacesAPeer`, `TestPresumedReplacementEndsTheWaitOnlyOfAConfirmedDisk` and `TestRemountedVolumeDoesNotWaitForARemovedPeer`.
 
-## Open
+## A successor that has restarted
 
-A node that sees a successor only after that one has restarted waits without end, which 063643c6 did not. An independent tester (a model) found it (the expected failure test/bugs/replication/rebooted_node_awaits_restarted_successor).
+An independent tester (a model) found that a node which saw a successor only after that one's restart waited without end (test/bugs/replication/rebooted_node_awaits_restarted_successor).
+Seed 314 of `TestLargeDatabase` showed in 5 of 13 runs that a rebooted successor also waited for its own predecessor.
 
-**Attempt, undone.** b6a51776 counted a node that has kept the address at which it joined. Another tester lost commits with it: such a node can have joined before the peer moved to that address, so a rolled-back volume voted
-(test/bugs/replication/returning_node_counts_as_successor). Counting every later node at the address has the same fault. What remains to try is to store the highest node ID that existed when the peer was last seen, and to require a higher one.
+**Attempt, undone.** b6a51776 counted any node that has kept the address at which it joined. Another tester lost commits with it: such a node can have joined before the peer moved to that address
+(test/bugs/replication/returning_node_counts_as_successor).
 
-A successor that reboots while a range still lists its predecessor also waits, and that range can stay without a leader. Seed 314 of `TestLargeDatabase` ended so in 5 of 13 runs, and 69 other seeds did not.
-The cause was read from the log, and no fix has been tried. The test skips a run whose replication fails after the newest node was the last to report a wait. That can also hide another failure of the same wait.
+**Fix.** The evidence of a replacement is one fact: a node joined at the peer's address after the last start of the peer that this disk knows. A first start at that address shows it. Two more ways do now, from cluster version 6.
+
+| Evidence | Why it is the same fact |
+| --- | --- |
+| The node there gossips that it has never had another address, and its ID is above the peer record's `LastNodeID`. | `LastNodeID` is read from the sequence of node IDs after each new start of the peer was seen, and is unknown until then. A higher ID was allocated after that start began. Two processes cannot share an address, so the node joined after that start had ended. The record is one durable value, so a rollback restores the address and the ID together. |
+| A live peer has recorded the replacement, for the same or a later start of the replaced node. | It had one of the other two proofs, and this disk would have recorded the same if it had run then. A disk that has seen a later start ignores it. |
+
+The highest ID that gossip has shown was rejected as the bound: it misses a node that joined and stopped while this one was down.
+The local node now counts in its first start like any other, because it has then joined at its address. With a rolled-back volume at another address, it is neither in its first start nor unmoved.
+
+The remaining risk is the one that the first start had: the peer returns after its successor has joined, commits with this node, and fails while this volume is rolled back to before that return.
+
+**Cost.** Each start of a peer costs one read of the system range and one flush of the engine. The wait remains if no live peer has recorded the replacement, and the successor has moved, joined under 063643c6, last started before the
+finalization, or the system range was unavailable from the peer's last start until this node stopped. Before the finalization, only a first start counts. `--accept-old-disk` ends the wait.
+
+**Tests.** `TestRebootedNodesRecognizeARestartedSuccessor` and `TestRebootedNodeLearnsOfASuccessorFromAPeer` each fail without their row. internal/storage/replaced_peers_test.go has the refusals.
+Seed 314 passed in 24 of 24 runs, and its skip is removed.

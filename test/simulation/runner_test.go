@@ -107,9 +107,7 @@ func runChildProcess(t *testing.T, testName string, seed uint64) {
 	_, err = logFile.Write(output)
 	require.NoError(t, err)
 	t.Log("log file:", logFile.Name())
-	if exitError != nil && isBlockedByRebootedSuccessor(testName, string(output)) {
-		t.Skip("expected failure: journal/bugs/outdated-version-confirms-rolled-back-volume.md")
-	} else if exitError != nil {
+	if exitError != nil {
 		t.Fatalf("%v; repeat with: go test ./test/simulation -run %s -seed %d\n%.3000s", exitError, testName, seed, failureExpression.Find(output))
 	}
 }
