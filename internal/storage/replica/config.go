@@ -161,6 +161,8 @@ type FollowerStatus struct {
 	MatchIndex uint64
 	// IsCaughtUp means that the node is live and receives the log's tail, not a snapshot.
 	IsCaughtUp bool
+	// NeedsSnapshot means that the leader's log no longer has the follower's next entry.
+	NeedsSnapshot bool
 }
 
 // PeerStatus describes a node that shares a range with this one.

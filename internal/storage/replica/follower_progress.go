@@ -65,6 +65,7 @@ func (s *Store) getFollowerStatus(leader *replica, member kv.ReplicaDescriptor) 
 		IsCaughtUp: s.isNodeLive(member.NodeID) && progress.State == tracker.StateReplicate && !leader.isAwaitingRepair(member.ReplicaID) &&
 			progress.Match+maxCaughtUpLag >= leader.appliedIndex && !leader.isStalled(member.ReplicaID, progress.Match, followerStallTicks) &&
 			leader.log.SumEntryBytes(progress.Match, leader.appliedIndex) <= maxCaughtUpLagBytes,
+		NeedsSnapshot: progress.State == tracker.StateSnapshot,
 	}
 }
 

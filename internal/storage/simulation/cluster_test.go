@@ -74,6 +74,8 @@ type node struct {
 	mayFail bool
 	// awaitsWitnesses and acceptsOldDisk configure the next start.
 	awaitsWitnesses, acceptsOldDisk bool
+	// bitFlips holds the corruption that the test has injected, including the repaired one.
+	bitFlips []bitFlip
 	// mountID is replica.Config.MountID.
 	mountID string
 	// maxLogWriteDelay is the longest ordinary log write. Above the network's round trip, messages overtake the sync.

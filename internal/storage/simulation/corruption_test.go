@@ -3,7 +3,6 @@ package simulation
 import (
 	"bytes"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -46,31 +45,6 @@ func newFilledCluster(t *testing.T, nodeCount int) *counterCluster {
 	return c
 }
 
-// corruptTable durably flips a bit of the first occurrence of pattern in each of the node's tables of space.
-func (n *node) corruptTable(space keys.Space, pattern []byte) {
-	levels, err := n.engine.DB.SSTables(pebble.WithKeyRangeFilter(space[:], keys.MakePrefixEnd(space[:])))
-	require.NoError(n.cluster.t, err)
-	for _, table := range slices.Concat(levels...) {
-		n.flipBit(table, pattern)
-	}
-}
-
-func (n *node) flipBit(table pebble.SSTableInfo, pattern []byte) {
-	path := fmt.Sprintf("/engine/%s.sst", table.BackingSSTNum)
-	data, _ := n.memory.UnsafeGetFileDataBuffer(path) // A compaction may have removed the table.
-	if offset := bytes.Index(data, pattern); offset >= 0 {
-		file, err := n.memory.OpenReadWrite(path, "")
-		require.NoError(n.cluster.t, err)
-		_, err = file.WriteAt([]byte{data[offset] ^ 1}, int64(offset))
-		require.NoError(n.cluster.t, errors.Join(err, file.Sync(), file.Close()))
-	}
-}
-
-func (n *node) corruptRow(index int) {
-	_, value := makeFillerRow(index)
-	n.corruptTable(keys.DataSpace, value[100:120])
-}
-
 func (n *node) readRow(index int) error {
 	key, expected := makeFillerRow(index)
 	value, err := n.engine.Get(key)
@@ -89,6 +63,14 @@ func (n *node) scanKeys(options *pebble.IterOptions) error {
 		isValid = iterator.Next()
 	}
 	return iterator.Close()
+}
+
+// waitUntilReadable reports whether a scan of the whole engine succeeds within settleTimeout.
+func (n *node) waitUntilReadable() bool {
+	return n.cluster.runUntil(settleTimeout, func() bool {
+		n.cluster.runFor(time.Second)
+		return n.scanEngine() == nil
+	})
 }
 
 func (n *node) corruptAndReadRow(index int) {
@@ -275,7 +257,7 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 	corruptNodeCount := len(rowIndexes)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, isRunning := newFilledCluster(t, randomNodeCount), true
-		c.random, c.mayHaveCorruptCounters = rand.New(rand.NewPCG(seed, 0)), true
+		c.random = rand.New(rand.NewPCG(seed, 0))
 		c.runClient(c.drawMilliseconds(20, 200), &isRunning)
 		c.runRandomOperations(func() []byte { return makeCounterKey(c.random.IntN(3)) }, &isRunning)
 		c.runRandomFaults(&isRunning)
@@ -284,11 +266,17 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 		}
 		// Two replicas with the same damage need a third voter.
 		c.keepsVoterCount = corruptNodeCount > 1 && rowIndexes[0] == rowIndexes[1]
+		// A block of a sparse table can span both rows, which would be the same damage too.
+		var sparedKeys [][]byte
+		if corruptNodeCount > 1 && !c.keepsVoterCount {
+			key, _ := makeFillerRow((rowIndexes[0] + rowIndexes[1]) / 2)
+			sparedKeys = append(sparedKeys, key)
+		}
 		c.repeat(50*time.Millisecond, func() bool {
 			for _, n := range c.listRunningNodes() {
 				if isRunning && int(n.id) <= corruptNodeCount && c.drawBool(0.03) {
 					require.NoError(t, n.engine.Flush())
-					n.corruptRow(rowIndexes[n.id-1])
+					n.corruptRow(rowIndexes[n.id-1], sparedKeys...)
 				}
 				for _, index := range slices.Compact(slices.Clone(rowIndexes)) {
 					if err := n.readRow(index); n.findLeadership(0) != nil && !engine.IsDiskFailure(err) {
@@ -302,21 +290,23 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 		isRunning = false
 		c.removeFaults()
 		// The cache or a newer table may have hidden a corrupt block.
+		wasBlocked := false
 		for _, n := range c.nodes[:corruptNodeCount] {
 			n.crash()
 			n.start()
-			isReadable := c.runUntil(settleTimeout, func() bool {
-				c.runFor(time.Second)
-				return n.scanEngine() == nil
-			})
-			// A block of a sparse table can span both rows, so different rows may be in the same state.
-			if !isReadable && corruptNodeCount > 1 && c.isBlockedByLaggingVoters() {
-				t.Skip("expected failure: journal/bugs/lagging-replica-cannot-repair.md")
+			isReadable := n.waitUntilReadable()
+			if !isReadable && c.keepsVoterCount && c.isBlockedByLaggingVoters() {
+				wasBlocked = true
+				c.restoreOneCopy()
+				isReadable = n.waitUntilReadable()
 			}
 			require.True(t, isReadable, "node %d has a corrupt block after %v\n%s", n.id, settleTimeout, c.describeRanges())
 		}
 		c.runFor(5 * time.Second)
 		c.checkRepair()
+		if wasBlocked {
+			t.Skip("expected failure: journal/bugs/lagging-replica-cannot-repair.md")
+		}
 	})
 }
 

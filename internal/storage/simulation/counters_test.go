@@ -25,8 +25,6 @@ type counterCluster struct {
 	// leaderships holds every leadership that has started, on any node, in order.
 	leaderships    []*counterLeadership
 	confirmedCount int
-	// mayHaveCorruptCounters means that a counter may share a block with a row that the test corrupts.
-	mayHaveCorruptCounters bool
 }
 
 // counterHistory is what the clients have seen of one counter.
@@ -217,13 +215,12 @@ func (c *counterCluster) read(l *counterLeadership, index int, done func(isConfi
 	}
 }
 
-// isCounterCorrupt reports whether a request for the counter would fail on n.
-func (c *counterCluster) isCounterCorrupt(n *node, index int) bool {
-	if !c.mayHaveCorruptCounters {
-		return false
-	}
-	_, err := n.engine.Get(keys.DataSpace.AppendKey(nil, makeCounterKey(index)))
-	return pebble.IsCorruptionError(err)
+// isCounterCorrupt reports whether the test has corrupted the block of a counter on n. Any other error fails the client's read.
+func (n *node) isCounterCorrupt(index int) bool {
+	key := keys.DataSpace.AppendKey(nil, makeCounterKey(index))
+	_, err := n.engine.Get(key)
+	corruption := pebble.ExtractDataCorruptionInfo(err)
+	return corruption != nil && slices.ContainsFunc(n.bitFlips, func(flip bitFlip) bool { return flip.path == corruption.Path && flip.coversKey(key) })
 }
 
 // runClient reads and increments random counters on every node that believes it leads them, while isRunning holds.
@@ -231,7 +228,7 @@ func (c *counterCluster) runClient(meanInterval time.Duration, isRunning *bool) 
 	c.repeat(meanInterval, func() bool {
 		index := c.random.IntN(counterCount)
 		for _, n := range c.nodes {
-			if l := n.findLeadership(index); l != nil && *isRunning && !c.isCounterCorrupt(n, index) {
+			if l := n.findLeadership(index); l != nil && *isRunning && !n.isCounterCorrupt(index) {
 				c.read(l, index, func(bool) {})
 				for range c.random.IntN(3) {
 					c.increment(l, index, func(replica.Outcome) {})

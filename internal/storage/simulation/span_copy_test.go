@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/recovery"
 	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -85,14 +86,15 @@ func TestVoterWithinTheRetainedLogRepairsTwoReplicas(t *testing.T) {
 	c.checkRepair()
 }
 
-// isBlockedByLaggingVoters reports the state of journal/bugs/lagging-replica-cannot-repair.md. In one range, only nodes 1 and 2 have
-// the log. One has damaged keys that the other lacks, and the other is quarantined or has the same problem.
+// isBlockedByLaggingVoters reports the state of journal/bugs/lagging-replica-cannot-repair.md. In one range, nodes 1 and 2 have the log, and
+// its other replicas, of which one is a voter, are beyond the retained log. One of the two has damaged keys that the other lacks, and the other
+// is quarantined or has the same problem.
 func (c *counterCluster) isBlockedByLaggingVoters() bool {
 	first, second := c.nodes[0], c.nodes[1]
 	return slices.ContainsFunc(c.listLedRanges(), func(status replica.RangeStatus) bool {
-		if status.LeaderNodeID > 2 || slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool {
-			lacksEntries := !follower.IsCaughtUp && follower.MatchIndex < status.AppliedIndex
-			return lacksEntries != (follower.NodeID > 2)
+		hasThirdVoter := slices.ContainsFunc(status.Descriptor.Replicas, func(member kv.ReplicaDescriptor) bool { return member.NodeID > 2 && !member.IsLearner })
+		if !hasThirdVoter || status.LeaderNodeID > 2 || slices.ContainsFunc(status.Followers, func(follower replica.FollowerStatus) bool {
+			return follower.NeedsSnapshot != (follower.NodeID > 2)
 		}) {
 			return false
 		}
@@ -102,6 +104,17 @@ func (c *counterCluster) isBlockedByLaggingVoters() bool {
 		return hasFirst && hasSecond && (!firstStatus.IsQuarantined || !secondStatus.IsQuarantined) &&
 			(firstStatus.IsQuarantined || second.lacksDamagedKeys(first, span)) && (secondStatus.IsQuarantined || first.lacksDamagedKeys(second, span))
 	})
+}
+
+// restoreOneCopy removes the premise of isBlockedByLaggingVoters, so that any other cause of a failed repair remains.
+func (c *counterCluster) restoreOneCopy() {
+	restored := c.nodes[0]
+	if restored.countQuarantinedReplicas() > 0 {
+		restored = c.nodes[1]
+	}
+	restored.revertBitFlips()
+	restored.crash()
+	restored.start()
 }
 
 // lacksDamagedKeys reports whether n cannot read, or has lost a filler row of, the keys within bounds that are damaged on peer.
@@ -137,6 +150,8 @@ func TestOpenBugVoterBeyondTheRetainedLogRepairsNoReplica(t *testing.T) {
 			require.True(t, c.isBlockedByLaggingVoters(), "the expected failure is absent\n%s", c.describeRanges())
 			require.NoError(t, c.nodes[2].readRow(corruptRowIndex))
 			require.NoError(t, c.completeIncrement(0).readRow(0))
+			c.restoreOneCopy()
+			c.checkRepair()
 		})
 	}
 }
@@ -153,6 +168,16 @@ func TestOpenBugVoterBeyondTheRetainedLogRepairsNoQuarantine(t *testing.T) {
 	c.runFor(20 * time.Second)
 	require.True(t, c.isBlockedByLaggingVoters(), "the expected failure is absent\n%s", c.describeRanges())
 	require.NoError(t, c.nodes[2].readRow(corruptRowIndex))
+	c.restoreOneCopy()
+	c.checkRepair()
+}
+
+func TestVoterWithinTheRetainedLogIsNoExpectedFailure(t *testing.T) {
+	c := newLaggingVoterCluster(t, 10)
+	c.nodes[0].corruptAndReadRow(corruptRowIndex)
+	c.nodes[1].corruptAndReadRow(corruptRowIndex)
+	c.runFor(5 * time.Second)
+	require.False(t, c.isBlockedByLaggingVoters())
 }
 
 // Nodes 1 and 2 are corrupt in different blocks. Node 3 answers each query last, with a copy that no log can update.
