@@ -17,16 +17,18 @@ type compactionScheduler struct {
 	// isStarted is set once pebble.Open has succeeded. A failing Open closes what a running compaction uses.
 	isStarted atomic.Bool
 	isPaused  atomic.Bool
+	gate      *compactionGate
 }
 
-func newCompactionScheduler() *compactionScheduler {
-	return &compactionScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()}
+func newCompactionScheduler(gate *compactionGate) *compactionScheduler {
+	return &compactionScheduler{ConcurrencyLimitScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), gate: gate}
 }
 
-// pausableDatabase allows no compaction during a pause. The embedded scheduler consults it for every grant.
+// pausableDatabase allows no compaction during a pause, and one more for each suspended one. The embedded scheduler consults it for every grant.
 type pausableDatabase struct {
 	pebble.DBForCompaction
 	isPaused *atomic.Bool
+	gate     *compactionGate
 }
 
 // GetAllowedWithoutPermission implements pebble.DBForCompaction.
@@ -34,12 +36,12 @@ func (d pausableDatabase) GetAllowedWithoutPermission() int {
 	if d.isPaused.Load() {
 		return 0
 	}
-	return d.DBForCompaction.GetAllowedWithoutPermission()
+	return d.DBForCompaction.GetAllowedWithoutPermission() + d.gate.getSuspendedCount()
 }
 
 // Register implements pebble.CompactionScheduler.
 func (s *compactionScheduler) Register(goroutineCount int, database pebble.DBForCompaction) {
-	s.ConcurrencyLimitScheduler.Register(goroutineCount, pausableDatabase{database, &s.isPaused})
+	s.ConcurrencyLimitScheduler.Register(goroutineCount, pausableDatabase{database, &s.isPaused, s.gate})
 }
 
 // pause starts no compaction for corruptionPause, and reports whether this call began the pause.

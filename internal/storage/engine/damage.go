@@ -126,6 +126,7 @@ func (e *Engine) LocateDamage() (damages []*Damage, err error) {
 	for _, path := range paths {
 		e.failure.suspects.remove(path)
 	}
+	e.gate.releaseTables(func(path string) bool { return slices.Contains(paths, path) })
 	return damages, nil
 }
 

@@ -77,6 +77,7 @@ type Engine struct {
 	options *pebble.Options
 	failure *failureState
 	monitor *monitoredFS
+	gate    compactionGate
 
 	// splitKeys holds the arguments of the running calls of SplitTablesAt, as strings.
 	splitKeys sync.Map
@@ -106,7 +107,7 @@ func Open(options Options) (*Engine, error) {
 	}
 	engine := &Engine{
 		FS: options.FS, Directory: options.Directory, failure: newFailureState(), flushSemaphore: make(chan struct{}, 1),
-		cleanInspectionCounts: map[string]int{},
+		cleanInspectionCounts: map[string]int{}, gate: compactionGate{tablesByPath: map[string]*unrepairableTable{}},
 	}
 	directory := options.FS.PathJoin(options.Directory, engineDirectoryName)
 	if err := checkManifest(options.FS, directory, options.MustExist); err != nil {
@@ -116,8 +117,13 @@ func Open(options Options) (*Engine, error) {
 	options.FS = verifiedFS{engine.monitor}
 	engine.options = makePebbleOptions(options, engine.failure)
 	engine.options.Experimental.SpanPolicyFunc = engine.findTableEnd
-	scheduler := newCompactionScheduler()
+	scheduler := newCompactionScheduler(&engine.gate)
 	engine.options.Experimental.CompactionScheduler = scheduler
+	engine.options.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) {
+		engine.failure.suspects.add(info.Path)
+		engine.gate.suspendCompaction(info.Path, scheduler.UpdateGetAllowedWithoutPermission)
+	}
+	engine.options.EventListener.CompactionBegin = engine.gate.recordCompaction
 	var compactionErrors sync.Map
 	engine.options.EventListener.CompactionEnd = func(info pebble.CompactionInfo) {
 		if pebble.IsCorruptionError(info.Err) {
@@ -178,9 +184,6 @@ func makePebbleOptions(options Options, failure *failureState) *pebble.Options {
 		FlushDelayDeleteRange:      30 * time.Second,
 		CompactionConcurrencyRange: func() (int, int) { return 1, min(4, max(1, runtime.GOMAXPROCS(0)/2)) },
 		Logger:                     pebbleLogger{logger: cmp.Or(options.Logger, slog.Default()), failure: failure},
-		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { failure.suspects.add(info.Path) },
-		},
 	}
 	if options.YieldsProcessor {
 		result.FS = yieldingFS{options.FS}
@@ -321,4 +324,7 @@ func (e *Engine) GetFailure() error {
 }
 
 // Close closes the engine. Unflushed writes are lost, and the next start replays them from the Raft log.
-func (e *Engine) Close() error { return e.DB.Close() }
+func (e *Engine) Close() error {
+	e.gate.releaseTables(func(string) bool { return true })
+	return e.DB.Close()
+}

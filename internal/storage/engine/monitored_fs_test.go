@@ -68,6 +68,6 @@ func TestObsoleteTableStaysUntilRemovalIsEnabled(t *testing.T) {
 }
 
 func TestNoCompactionIsGrantedDuringOpen(t *testing.T) {
-	isGranted, _ := newCompactionScheduler().TrySchedule()
+	isGranted, _ := newCompactionScheduler(new(compactionGate)).TrySchedule()
 	require.False(t, isGranted)
 }

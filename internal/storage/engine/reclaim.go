@@ -158,7 +158,7 @@ func (e *Engine) compactPiecesLocked(ctx context.Context) error {
 		}
 		startTime := time.Now()
 		// Pebble has reported a corrupt table, whose repair does not depend on this call.
-		if err := e.DB.Compact(ctx, span.Start, span.End, false); ctx.Err() != nil || pebble.IsCorruptionError(err) {
+		if err := e.compactSpan(ctx, span); ctx.Err() != nil || pebble.IsCorruptionError(err) {
 			return nil
 		} else if err != nil {
 			return fmt.Errorf("compact the stored keys from %x to %x: %w", span.Start, span.End, err)

@@ -18,7 +18,7 @@ func (e *Engine) SplitTablesAt(ctx context.Context, key []byte) error {
 	if err := e.DB.Delete(key, pebble.NoSync); err != nil {
 		return err
 	}
-	return e.DB.Compact(ctx, key, keys.MakeSuccessor(key), false)
+	return e.compactSpan(ctx, keys.Span{Start: key, End: keys.MakeSuccessor(key)})
 }
 
 // findTableEnd implements pebble.SpanPolicyFunc.

@@ -124,6 +124,9 @@ func (s *Store) tickDamage() {
 	for _, damage := range tracker.damages {
 		affected := s.listAffectedReplicas(damage)
 		if tracker.isPatchDue = s.collectSources(affected); !tracker.isPatchDue {
+			if s.tickCount-tracker.inspectionTick > slowSourceQueryIntervalTicks {
+				storageEngine.SuspendCompactions(damage)
+			}
 			continue
 		}
 		if damage.NeedsReopening() && tracker.handoverTickCount < reopeningDelayTicks {
