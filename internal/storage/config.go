@@ -89,7 +89,7 @@ type memoryPlan struct {
 	// These add up to Config.CacheSize, with two memtables. Pebble takes further ones from the block cache.
 	blockCacheSize, rowCacheSize, memTableSize int64
 	// These are in the Go heap.
-	scanCacheSize, requestMemorySize int64
+	scanCacheSize, requestMemorySize, logIndexSize int64
 }
 
 func (c Config) planMemory() memoryPlan {
@@ -98,7 +98,7 @@ func (c Config) planMemory() memoryPlan {
 	}
 	plan := memoryPlan{
 		rowCacheSize: min(c.CacheSize/4, 256<<20), memTableSize: min(max(c.CacheSize/8, 8<<20), 32<<20),
-		scanCacheSize: c.CacheSize * 3 / 8, requestMemorySize: max(c.CacheSize/8, 4<<20),
+		scanCacheSize: c.CacheSize * 3 / 8, requestMemorySize: max(c.CacheSize/8, 4<<20), logIndexSize: c.CacheSize * 3 / 8,
 	}
 	plan.blockCacheSize = max(c.CacheSize-plan.rowCacheSize-2*plan.memTableSize, c.CacheSize/8)
 	return plan

@@ -332,6 +332,7 @@ func (n *node) openStore() (err error) {
 		AwaitsWitnesses:     true,
 		AcceptsOldDisk:      n.config.AcceptsOldDisk,
 		MaxBacklogBytes:     int(n.config.planMemory().requestMemorySize),
+		MaxLogIndexBytes:    n.config.planMemory().logIndexSize,
 		TryRunAfterHandlers: n.endpoint.TryRunAfterHandlers,
 	}
 	if n.config.AdjustStoreConfig != nil {

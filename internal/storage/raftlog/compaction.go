@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"sort"
+	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -44,6 +45,8 @@ type Retention struct {
 	GetIndex func(group *Group) uint64
 	// MaxBytes is the size of the log from which its oldest segments go all the same.
 	MaxBytes int64
+	// MaxIndexBytes is the same limit for the memory that locates the entries.
+	MaxIndexBytes int64
 }
 
 // NeedsCompaction reports whether the log is above its usual size.
@@ -52,13 +55,22 @@ func (l *Log) NeedsCompaction() bool { return len(l.segments) > maxSegmentCount 
 // GetSizeBytes returns the capacity of the log's segments.
 func (l *Log) GetSizeBytes() int64 { return int64(len(l.segments)) * int64(l.segmentBytes) }
 
+// getMaxRetainedSegmentCount assumes that the segments hold equal numbers of entries.
+func (l *Log) getMaxRetainedSegmentCount(retention Retention) int {
+	var indexBytes int64
+	for _, group := range l.groups {
+		indexBytes += int64(cap(group.locations)) * int64(unsafe.Sizeof(entryLocation{}))
+	}
+	return int(min(retention.MaxBytes/int64(l.segmentBytes), int64(len(l.segments))*retention.MaxIndexBytes/max(indexBytes, 1)))
+}
+
 // StartCompaction returns nil if the log is small enough, or retention keeps most of it. One compaction runs at a time.
 func (l *Log) StartCompaction(retention Retention) *Compaction {
 	if !l.NeedsCompaction() {
 		return nil
 	}
 	oldestNumber, boundaryNumber := l.segments[0].number, l.segments[len(l.segments)-retainedSegmentCount].number
-	minNumber := oldestNumber + len(l.segments) - int(retention.MaxBytes/int64(l.segmentBytes))
+	minNumber := oldestNumber + len(l.segments) - l.getMaxRetainedSegmentCount(retention)
 	for _, group := range l.groups {
 		if minNumber >= boundaryNumber {
 			break

@@ -57,6 +57,8 @@ type Config struct {
 	// MaxBacklogBytes is the size of the unapplied and unacknowledged large entries from which the store is congested. It
 	// defaults to 256 MiB.
 	MaxBacklogBytes int
+	// MaxLogIndexBytes bounds the memory for the entries that the log keeps for lagging followers. Zero selects a default.
+	MaxLogIndexBytes int64
 	// SnapshotChunkBytes is the size of one snapshot message. It defaults to 256 KiB.
 	SnapshotChunkBytes int
 	// SnapshotBytesPerSecond paces a node's outgoing snapshots together, and its incoming ones. It defaults to 256 MiB.

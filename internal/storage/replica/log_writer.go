@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 // maxRetainedLogBytes bounds the log, and so the time of a start, while followers catch up. Leading a larger
 // range raises it to that range's size.
 const maxRetainedLogBytes = 8 << 30
+
+// defaultMaxLogIndexBytes locates about ten million entries.
+const defaultMaxLogIndexBytes = 256 << 20
 
 // checkpointReplacementTicks is the least time between two calls of raftlog.Log.ReplaceCheckpoint.
 const checkpointReplacementTicks = 5
@@ -181,7 +185,9 @@ func (s *Store) compactLog() {
 		}
 	}
 	// The log may take a third of the space that it and the free space have together.
-	compaction := s.log.StartCompaction(raftlog.Retention{GetIndex: s.getRetainedIndex, MaxBytes: min(maxBytes, s.freeDiskBytes.Load()/2)})
+	compaction := s.log.StartCompaction(raftlog.Retention{
+		GetIndex: s.getRetainedIndex, MaxBytes: min(maxBytes, s.freeDiskBytes.Load()/2), MaxIndexBytes: cmp.Or(s.config.MaxLogIndexBytes, defaultMaxLogIndexBytes),
+	})
 	if compaction == nil {
 		if s.log.NeedsCompaction() {
 			s.logWriter.retainedTick = s.tickCount
