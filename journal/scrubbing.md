@@ -80,7 +80,7 @@ The key is now the separator, two zero bytes and the table's number.
 ## Limits
 
 - Corruption of the Raft log, the manifest or a node's own keys, and any I/O error, still stop the node.
-- While a last copy stays corrupt, its table is not patched for any other range either. Compactions pause for 1 s after each failure, so [level 0 grows](bugs/corrupt-last-copy-stalls-compactions.md).
+- While a last copy stays corrupt, its table is not patched for any other range either. A compaction that needs the block [waits for the patch](bugs/corrupt-last-copy-stalls-compactions.md).
 - Damage that follows a peer's verification can leave a corrupt last copy beside quarantined ones. They repair it only with copies of at most 1 MiB.
 - An intact replica that lags beyond the retained log [cannot repair](bugs/lagging-replica-cannot-repair.md) a block that is corrupt on both others.
 - A table is patched only after peers have verified all its ranges. That can take long for a table of level 0 with a corrupt index.

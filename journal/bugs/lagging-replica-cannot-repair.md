@@ -8,8 +8,15 @@ The state is the same if one of the two is already quarantined for those keys (s
 Corruption in adjacent blocks has the same result, probably because a peer reads beyond the inclusive bounds of the damaged span.
 
 **Tried.** Log segments of 64 times the size only hid the failure from the test, which has its original size again.
-A fix must prove that the missing entries wrote none of the damaged keys, or take those keys from the backup.
+A fix must prove that the missing entries wrote none of the damaged keys, or take those keys from the backup. The log is gone, compactions zero Pebble's sequence numbers, and replication does not read
+the change log, so the proof needs a new durable summary of the truncated entries. If they did write those keys, no replica has them.
 
 **Tests.** `TestOpenBugVoterBeyondTheRetainedLogRepairsNoReplica` and `TestOpenBugVoterBeyondTheRetainedLogRepairsNoQuarantine` assert the failure deterministically, and `TestVoterWithinTheRetainedLogRepairsTwoReplicas` is their control.
-The random tests report a run that ends in this state as a skipped, expected failure. That includes `TestRandomCorruptionOfDifferentRows` in about 1 of 400 runs:
-a block of a sparse table can span both rows, and its range may have no third voter.
+
+**The random tests.** A review found that their expected failure was wider than this bug, and that their client ignored every corrupt counter.
+
+- Only `TestRandomCorruptionOfTwoNodes` has the expected failure. It needs a third voter for which the leader's log is too short (`TestVoterWithinTheRetainedLogIsNoExpectedFailure`).
+  The run then restores one copy, and must pass every remaining check before it is reported as skipped.
+- `TestRandomCorruptionOfDifferentRows` has none. It leaves out a block of a sparse table that reaches the row between the two, because both voters of a range could then lose the same key.
+- The client skips a counter only if the error names a table whose flipped block covers that counter.
+- The final wait reads every block from the disk. A scan missed a block under a range deletion, which failed seed 7062 at the comparison of checksums in 4 of 10 runs.

@@ -65,11 +65,14 @@ func (n *node) scanKeys(options *pebble.IterOptions) error {
 	return iterator.Close()
 }
 
-// waitUntilReadable reports whether a scan of the whole engine succeeds within settleTimeout.
+// waitUntilReadable reports whether a scan of the whole engine succeeds within settleTimeout. Like the scrubber, it also reads the
+// blocks that a range deletion hides from the scan.
 func (n *node) waitUntilReadable() bool {
 	return n.cluster.runUntil(settleTimeout, func() bool {
 		n.cluster.runFor(time.Second)
-		return n.scanEngine() == nil
+		isIntact, err := n.engine.VerifySpan(n.cluster.t.Context(), keys.ClusterSpan)
+		require.NoError(n.cluster.t, err)
+		return n.scanEngine() == nil && isIntact
 	})
 }
 
