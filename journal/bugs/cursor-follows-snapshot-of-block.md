@@ -13,9 +13,10 @@ It also made `DECLARE` read one unused key, to take the locks of its catalog rec
 
 **Fix of the `40001`.** A `DECLARE` that is its block's first read reads an unused key of its own. That takes the catalog locks and a snapshot.
 Once DDL had passed an idle block, every later `FETCH` got `40001` too, because it verified the latest schema. It now keeps the schema of its snapshot, as a query does.
-Such a `DECLARE` waits for admission, and for running DDL on its tables. A portal that is bound but not executed still takes no lock in a block without reads.
+Such a `DECLARE` waits for admission, and for running DDL on its tables.
+It also reads if it runs again under a newer catalog, which has discarded its first read. So does a bound portal when another statement starts it.
 
-**Tests.** `TestFirstFetchOutlivesDDL`, `TestLaterFetchOutlivesDDL`, test/bugs/history/ddl_passes_declared_cursor, `TestDeclarationsOfTwoBlocksLockNoCommonKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
+**Tests.** `TestRestartedDeclarationTakesASnapshot`, test/bugs/history/declare_after_earlier_ddl_takes_no_snapshot, `TestFirstFetchOutlivesDDL`, `TestLaterFetchOutlivesDDL`, test/bugs/history/ddl_passes_declared_cursor, `TestDeclarationsOfTwoBlocksLockNoCommonKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
 test/bugs/transactions/blocks_with_generated_cursor_names_run_serially and test/bugs/clients/query_beside_cursor_misses_acknowledged_commit.
 
 ## Open
@@ -26,5 +27,9 @@ test/bugs/clients/cursor_returns_rows_committed_after_it_opened and cursor_of_wr
 A block's other queries and its commit use the latest version, so its cursor cannot return older rows. The block would have to fail after any change of an unread row, or to lock all of them when the cursor opens. For a join or an index scan, that means
 whole tables or computing the whole result. Neither has been implemented: the first fails batch jobs on a busy table, and the second stops that table's writers until the job ends.
 
-An independent tester (a model) found two more ways for DDL to give `40001` to a block that has only read, also in 063643c6. No fix has been tried. `DECLARE` takes no snapshot if it runs again under a newer catalog
-(test/bugs/history/declare_after_earlier_ddl_takes_no_snapshot). A query that reads no row verifies the latest schema (test/bugs/history/query_without_read_gets_40001_after_ddl).
+Reading the cursor at the version of `DECLARE` while the block has only read was considered too. Once an unread row has changed, the block could neither write nor see later commits, which is why 2df3b49e was undone.
+
+A portal that is only bound has neither a snapshot nor a lock, so it gives the result of a query that starts at its first Execute: no rows after another session's `TRUNCATE`, which PostgreSQL makes wait.
+The expected failure is test/bugs/clients/bound_portal_sees_later_commits. Starting it at the next Sync would hide DDL, but not other commits, and its block could no longer be replayed. That was not tried.
+
+An independent tester (a model) found that a query that reads no row verifies the latest schema, and can get `40001` (test/bugs/history/query_without_read_gets_40001_after_ddl).

@@ -1,18 +1,41 @@
-# A started query mixes the session's earlier and later state
+# A started query mixed the session's earlier and later state
 
 **Found by** an independent tester (a model) of the [fixes of cursors](definer-cursor-runs-as-owner.md).
 
-**How it shows.** The role or a setting changes between two rows of a cursor or a `FOR` loop. The causes were read in the code, and each case is an expected failure in test/bugs/sql.
+**How it showed.** The role or a setting changed between two rows of a cursor or a `FOR` loop.
 
-| Case | Result | Cause | In 063643c6 |
+**Cause.** The executor did work earlier or later than PostgreSQL, which is invisible only while the session cannot change.
+
+**Fix.** A plan now knows that it can be suspended (`Binding.IsSuspendable`), and evaluates each part when PostgreSQL does. A routine's `OPEN` computes only rows that depend on tables alone,
+which removed the exceptions of `LimitToRoutineInputs`.
+
+| Case in test/bugs/sql | Result | Cause | Fix |
 | --- | --- | --- | --- |
-| cursor_over_sql_function_keeps_role | The rows that a policy shows to the previous role | An inlinable function's result is buffered at the first `FETCH`, and no watch covers it. | Yes |
-| cursor_loses_rows_after_setting_change, for_loop_loses_rows_after_setting_change | The rows of neither tenant, with no error | Storage tests the first value of a stable filter, and the query node the current one. | Yes; a routine's cursor returned the first tenant's rows |
-| sorted_routine_cursor_reevaluates_select_list | Later rows use the time zone that the loop has set | The select list is above the sort, and below it in PostgreSQL. | No |
-| cursor_ignores_implicit_setting_reads | Text in an earlier `IntervalStyle`, precision or path | The watch records only named reads, the time zone and catalog functions. | Yes |
-| routine_cursor_keeps_state_of_open | A cursor over a `DELETE` uses the settings of `OPEN` | Its rows are computed at `OPEN`. | Yes |
-| catalog_cursor_loop_refuses_role_and_ddl | `0A000`, although the rows do not depend on the role | Every catalog function counts as a read of the identity, and DDL rules out the second execution. | No |
+| cursor_over_sql_function_keeps_role | The rows that a policy shows to the previous role | An inlinable function's result was buffered at the first `FETCH`. | Its rows are streamed. |
+| cursor_loses_rows_after_setting_change, for_loop_loses_rows_after_setting_change | The rows of neither tenant | Storage tested the first value of a stable filter, and the query node the current one. | The scan reads again from its last key once that value changes (`scanPosition`). A correlated scan leaves such tests to the query node. |
+| sorted_routine_cursor_reevaluates_select_list (a regression) | Later rows used the loop's time zone | The select list was above the sort. | Built-in and inlinable calls are evaluated before the first row. |
+| cursor_ignores_implicit_setting_reads | Text in an earlier `IntervalStyle`, precision or path | The watch knew no casts to text. | It records them. |
+| routine_cursor_keeps_state_of_open | A `DELETE` used the settings of `OPEN`, and ran without a `FETCH` | Its rows were computed at `OPEN`. | It runs at the first `FETCH`. |
+| catalog_cursor_loop_refuses_role_and_ddl (a regression) | `0A000` | The rows were computed at `OPEN`, and any catalog function made them stale after `SET ROLE`. | They are computed at `FETCH`, from the catalog of `OPEN`. |
 
-**Open.** No fix has been tried. The two regressions come from fixes that ended rows under a wrong role, which was worse, so those stay.
+A comparison with PostgreSQL, and the plans' code, showed three siblings. A locking query read a batch of rows ahead, and now reads one if its filter uses the role or a setting.
+A join or a correlated subquery also reads ahead, which lost all later rows if both tables had a policy. It gives `0A000` once the batch's last row fails its filter (`readAheadCheck`).
+A filter such as `current_setting('admin') = 'on' OR id = 1` chooses one of two plans at the start, and gives `0A000` once that choice is wrong.
 
-**Leads without a case.** A join over a table with a policy can keep the previous tenant's rows. A write cursor that is never fetched still executes. A `FOR` loop with `COMMIT` ignores its body's local setting. `has_table_privilege` stays stale after `REVOKE`.
+**Rejected.** Keeping stable values out of storage would widen the read locks of every portal with a row limit under a policy. Batches of one row would cost a join a round trip per row.
+Refusing after any change of what a query has read would end loops that set the path or the tenant for each row.
+
+**Cost.** A portal with a row limit or a cursor whose query has a stable call is planned twice, and its filtered rows carry their keys. A correlated scan of such a query locks and fetches the rows that only a stable test rejects.
+Its locking query needs a round trip per row if the filter reads the role or a setting. A cursor over a write gives `0A000` if the schema changes before its first `FETCH`.
+
+**Limits.** These depend on the plan, also in PostgreSQL. Index bounds and hashed inputs keep the values of their start, and a join does not return to rows that it has rejected ahead.
+A function that cannot be inlined runs after the sort, as in PostgreSQL's cursors, but not in its `FOR` loops.
+
+**Tests.** The cases above, `TestSQL/access/suspended_queries`, `TestCursorTestsEachRowUnderTheCurrentSetting` and `TestStartedQueryRefusesRowsOfAnEarlierState`.
+
+**Leads without a case.** A `FOR` loop with `COMMIT` ignores its body's local setting. `has_table_privilege` stays stale after `REVOKE`.
+
+## Open
+
+An inlinable function in `FROM` is planned at the first `FETCH`, so it sees the block's DDL since `DECLARE`: after `TRUNCATE` it has no rows. The expected failure is test/bugs/sql/cursor_over_sql_function_sees_later_ddl.
+Planning it under the catalog of `DECLARE` was rejected, and nothing else tried: `DECLARE` has not locked the function's tables, so another session may have replaced their storage.

@@ -75,6 +75,7 @@ func newParallelAggregation(o *aggregate) *parallelAggregation {
 		}
 	}
 	p.source.reader.takeRows = p.dispatchRows
+	p.source.reader.trackPosition(false)
 	return p
 }
 

@@ -195,6 +195,10 @@ func (e *execution) getCastFunc(expr *plan.Expr) builtins.UnaryFunc {
 		sessionLocation, transactionTime := ctx.Location, ctx.TransactionTime
 		ctx.Location, ctx.TransactionTime = e.literalLocation, e.literalTime
 		defer func() { ctx.Location, ctx.TransactionTime = sessionLocation, transactionTime }()
+		if reads := e.environment.SessionReads; reads != nil && e.statement != nil {
+			e.environment.SessionReads = nil
+			defer func() { e.environment.SessionReads = reads }()
+		}
 		if e.statement != nil && !e.environment.SearchPath.Equal(e.literalPath) {
 			sessionPath := e.environment.SearchPath
 			e.environment.SearchPath = e.literalPath

@@ -32,6 +32,8 @@ type tableFunction struct {
 	suspended    SuspendedCall
 	// isInlinableSite is set if the call's position and arguments allow PostgreSQL to inline it.
 	isInlinableSite bool
+	// isStreamed is set if PostgreSQL inlines the call, and the session can change between two of its rows.
+	isStreamed bool
 }
 
 func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
@@ -52,6 +54,7 @@ func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
 			function.args = e.compileArguments(expr)
 			function.isInlinableSite = !definition.IsInSelectList && len(node.Functions) == 1 && node.Ordinality == 0 &&
 				!expr.IsVolatile() && !expr.ContainsKind(plan.ExprSubquery)
+			function.isStreamed = function.isInlinableSite && e.binding.IsSuspendable && canStreamRows(definition)
 			if !isUserFunction(expr.Call) {
 				width = len(expr.Call.Columns)
 			} else if definition.IsInSelectList && e.isObservedBy(expr.Call.Function) {
@@ -119,7 +122,7 @@ func (f *tableFunction) open() error {
 		if f.isInlinableSite && e.needsStartIdentity(call) {
 			f.suspended, err = e.startInlinedCall(call, args)
 		} else {
-			f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList)
+			f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList || f.isStreamed)
 		}
 		if err != nil {
 			return err

@@ -1,14 +1,9 @@
 package exec
 
 import (
-	pg "github.com/pganalyze/pg_query_go/v6"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
-	"google.golang.org/protobuf/reflect/protoreflect"
-
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
-	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -29,38 +24,9 @@ func (e *execution) needsStartIdentity(call *builtins.Call) bool {
 		if e.inlinableFunctions == nil {
 			e.inlinableFunctions = map[*catalog.Function]bool{}
 		}
-		e.inlinableFunctions[function] = isInlinable(function)
+		e.inlinableFunctions[function] = binder.IsInlinable(function)
 	}
 	return e.inlinableFunctions[function]
-}
-
-// isInlinable reports whether function is one query that only reads, or, unless it returns a set, one expression without a subquery.
-func isInlinable(function *catalog.Function) bool {
-	if function.Language != catalog.LanguageSQL || function.SecurityDefiner || len(function.Settings) > 0 || function.ReturnType.Is(types.Void) ||
-		function.ReturnsSet && (function.Strict || function.Volatility == catalog.Volatile) {
-		return false
-	}
-	body := function.Body
-	if function.HasStandardBody {
-		body, _ = catalog.ConvertReturnBody(body)
-	}
-	statements, err := parser.Parse(body)
-	if err != nil || len(statements) != 1 || statements[0].AST.GetSelectStmt() == nil {
-		return false
-	}
-	isAllowed := true
-	err = protorange.Range(statements[0].AST.ProtoReflect(), func(path protopath.Values) error {
-		if message, isMessage := path.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
-			switch node := message.Interface().(type) {
-			case *pg.InsertStmt, *pg.UpdateStmt, *pg.DeleteStmt, *pg.MergeStmt, *pg.IntoClause:
-				isAllowed = false
-			case *pg.SelectStmt:
-				isAllowed = isAllowed && (function.ReturnsSet || node == statements[0].AST.GetSelectStmt() && len(node.FromClause) == 0)
-			}
-		}
-		return nil
-	})
-	return isAllowed && err == nil
 }
 
 // startInlinedCall starts the query of a call for which needsStartIdentity holds, and computes no row.

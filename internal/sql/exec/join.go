@@ -100,6 +100,9 @@ type rowBatcher struct {
 	execution                            *execution
 	node                                 plan.Node
 	hasObservingCall, dependsOnCallOrder bool
+	// If stopsAtSessionRead is set, a batch also has one row once input has read the role or a setting for a row.
+	stopsAtSessionRead, hasReadSession bool
+	readAheadCheck                     *readAheadCheck // May be nil.
 }
 
 // newRowBatcher returns a batcher of input. evaluated is input, or its consumer if that also evaluates expressions ahead.
@@ -108,7 +111,7 @@ func (e *execution) newRowBatcher(input, evaluated plan.Node, columns []plan.Col
 	built := e.build(input)
 	return rowBatcher{input: built, columns: columns, rows: e.newTransientRowBuffer(len(columns)), execution: e, node: evaluated,
 		hasObservingCall:   e.observingCallCount > previousCallCount || e.firesSettingTriggers(input),
-		dependsOnCallOrder: e.binding.DependsOnCallOrder(evaluated)}
+		dependsOnCallOrder: e.binding.DependsOnCallOrder(evaluated), readAheadCheck: e.newReadAheadCheck(built)}
 }
 
 // firesSettingTriggers reports whether node is a write whose triggers can change a stable value of its RETURNING list.
@@ -136,9 +139,14 @@ func (b *rowBatcher) fill(visit func() error) (bool, error) {
 	if b.hasObservingCall || b.dependsOnCallOrder && b.execution.hasPendingStatefulCalls() || b.execution.scansCallerTable(b.node) {
 		b.nextRowCount = 1
 	}
+	environment := b.execution.environment
+	sessionReadCount := environment.getSessionReadCount()
 	for !b.isExhausted && b.rows.rowCount < b.nextRowCount && b.rows.memory.size < maxBatchSize {
 		hasRow, err := b.input.next()
 		b.isExhausted = !hasRow
+		if b.stopsAtSessionRead && (b.hasReadSession || environment.getSessionReadCount() != sessionReadCount) {
+			b.hasReadSession, b.nextRowCount = true, 1
+		}
 		if hasRow {
 			if err = b.rows.appendRegisters(b.columns); err == nil {
 				err = visit()
@@ -219,6 +227,9 @@ func (o *lookupJoin) fillBatch() (bool, error) {
 }
 
 func (o *lookupJoin) next() (bool, error) {
+	if err := o.outer.checkPendingRows(); err != nil {
+		return false, err
+	}
 	for {
 		for !o.isActive {
 			if o.outer.replay() {

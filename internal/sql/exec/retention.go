@@ -3,6 +3,7 @@ package exec
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -81,5 +82,5 @@ func canStreamRows(function plan.TableFunction) bool {
 		return function.IsInSelectList
 	}
 	definition, _ := function.Expr.Call.Function.Definition.(*catalog.Function)
-	return definition != nil && definition.ReturnsSet && isInlinable(definition)
+	return definition != nil && definition.ReturnsSet && binder.IsInlinable(definition)
 }

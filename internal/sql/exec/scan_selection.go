@@ -30,8 +30,11 @@ type selectionBuilder struct {
 	isBuilt   bool
 	// testsStableValues is unset if a result can be used after such a value has changed.
 	testsStableValues bool
-	// settingsVersion is that of selection.
+	// hasStableOperand is set if a test uses such a value.
+	hasStableOperand bool
+	// settingsVersion and access are those of selection.
 	settingsVersion uint64
+	access          catalog.Access
 }
 
 // testAppender appends alternative tests, of which each row that satisfies a condition passes one. It returns false if
@@ -67,7 +70,7 @@ func (e *execution) newKeyedSelectionBuilder(node *plan.Scan, hasIndexColumns bo
 // can serve later starts of the scan.
 func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index, isShared bool) *selectionBuilder {
 	b := &selectionBuilder{execution: e, node: node, selection: kv.Selection{RowSpan: keys.MakeIndexSpan(node.Table.Primary.ID)}}
-	b.testsStableValues = !e.binding.ChangesStableValues && (!isShared || !e.binding.CanChangeSettings)
+	b.testsStableValues = !e.binding.ChangesStableValues && (!isShared || !e.binding.CanChangeSettings && !e.binding.IsSuspendable)
 	if node.KeyLayout != nil {
 		b.projection.Layout, b.selection.RowSpan = *node.KeyLayout, keys.Span{}
 	}
@@ -100,13 +103,18 @@ func (b *selectionBuilder) setBound(key plan.SortKey, value types.Datum) {
 	}
 }
 
-// getSelection returns the selection of the current execution, under the settings that its triggers have made so far.
+// isOutdated reports whether a setting or the current user has changed since selection was built from stable values.
+func (b *selectionBuilder) isOutdated() bool {
+	environment := b.execution.environment
+	return b.isBuilt && b.hasStableOperand && (b.settingsVersion != environment.SettingsVersion || b.access != environment.Access)
+}
+
+// getSelection returns the selection of the current execution, under the current user and settings.
 func (b *selectionBuilder) getSelection() *kv.Selection {
-	e := b.execution
-	if b.isBuilt && (!e.binding.CanChangeSettings || b.settingsVersion == e.environment.SettingsVersion) {
+	if b.isBuilt && !b.isOutdated() {
 		return &b.selection
 	}
-	b.settingsVersion = e.environment.SettingsVersion
+	b.settingsVersion, b.access = b.execution.environment.SettingsVersion, b.execution.environment.Access
 	var tests []fields.Test
 	for _, appendClause := range append(slices.Clip(b.clauses), b.bound) {
 		if appendClause == nil {
@@ -230,9 +238,11 @@ func (b *selectionBuilder) compileFixedTest(expr *plan.Expr, passing fields.Outc
 // compileOperand returns the appender that passes the value of expr to appendTests, or nil unless expr has one value
 // per execution. If that value is an error, the scan's filter reports it.
 func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fields.Test, types.Datum) ([]fields.Test, bool)) testAppender {
-	if !expr.IsRepeatable() || !b.testsStableValues && expr.GetVolatility() != builtins.Immutable {
+	isStable := expr.GetVolatility() != builtins.Immutable
+	if !expr.IsRepeatable() || isStable && !b.testsStableValues {
 		return nil
 	}
+	b.hasStableOperand = b.hasStableOperand || isStable
 	operand := b.execution.compileOperand(expr)
 	return func(tests []fields.Test) ([]fields.Test, bool) {
 		value, err := operand.get()

@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
 )
 
 // SessionReads holds the parts of a session's state that a query has read, each with the function that returns its current,
@@ -43,6 +44,13 @@ func (e *Environment) RecordIdentityRead() {
 	}
 }
 
+// CountSettingRead accompanies each read of a run-time parameter by its name.
+func (e *Environment) CountSettingRead() { e.calls.settingReadCount++ }
+
+func (e *Environment) getSessionReadCount() uint64 {
+	return e.calls.identityReadCount + e.calls.settingReadCount
+}
+
 // GetIdentityReadCount counts the calls of RecordRoleRead and RecordIdentityRead.
 func (e *Environment) GetIdentityReadCount() uint64 { return e.calls.identityReadCount }
 
@@ -60,6 +68,33 @@ func (e *Environment) getComparableIdentity() any {
 // CallsSessionFunctions reports whether s calls a function that can read the role or the settings of the session.
 func (s *Statement) CallsSessionFunctions() bool {
 	return s.Volatility != builtins.Immutable || s.CallsUserFunctions
+}
+
+// CanReadSession reports whether the role or the settings of the session can affect the rows of s.
+func (s *Statement) CanReadSession() bool {
+	return s.CallsSessionFunctions() || s.ReadsSystemRelation() || s.FormatsFloats()
+}
+
+// FormatsFloats reports whether an expression of s isFloatOutput.
+func (s *Statement) FormatsFloats() bool {
+	isVisited := map[plan.Node]bool{}
+	var visitNode func(node plan.Node) bool
+	visitExpr := func(expr *plan.Expr) bool {
+		return !expr.IsRegister() && isFloatOutput(expr) || expr.Kind == plan.ExprSubquery && visitNode(expr.Subquery.Plan)
+	}
+	visitNode = func(node plan.Node) bool {
+		if node == nil || isVisited[node] {
+			return false
+		}
+		isVisited[node] = true
+		if scan, isCommonTable := node.(*plan.CommonTableScan); isCommonTable && visitNode(scan.Table.Plan) {
+			return true
+		}
+		structure := node.GetStructure()
+		return slices.ContainsFunc(structure.Inputs, visitNode) ||
+			slices.ContainsFunc(structure.Expressions, func(expr *plan.Expr) bool { return expr.Contains(visitExpr) })
+	}
+	return visitNode(s.Root)
 }
 
 // ReadsSystemRelation reports whether s reads a relation of pg_catalog or information_schema.

@@ -25,6 +25,7 @@ func (n objectNames) getSchemaObjectNames() deparse.ObjectNames {
 
 // ResolveObjectName implements types.ObjectNames.
 func (n objectNames) ResolveObjectName(aliasType *types.Type, text string) (types.OID, error) {
+	n.environment.RecordIdentityRead()
 	switch aliasType.OID {
 	case types.RegClass.OID, types.RegType.OID, types.RegNamespace.OID:
 		return n.getSchemaObjectNames().ResolveObjectName(aliasType, text)
@@ -122,6 +123,7 @@ func (n objectNames) resolveSignature(text string) (types.OID, error) {
 
 // FormatObjectName implements types.ObjectNames.
 func (n objectNames) FormatObjectName(aliasType *types.Type, oid types.OID) (name string, ok bool) {
+	n.environment.RecordIdentityRead()
 	switch aliasType.OID {
 	case types.RegClass.OID, types.RegType.OID, types.RegNamespace.OID:
 		return n.getSchemaObjectNames().FormatObjectName(aliasType, oid)

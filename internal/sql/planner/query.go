@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/binder"
+	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -75,6 +77,8 @@ type queryPlanner struct {
 	plannedSetFunctions []*plan.Expr
 	// pendingTargets have not been evaluated yet.
 	pendingTargets []plan.Projection
+	// buffersLimitedRows is set if the rows that pass a LIMIT must be computed before the first is returned.
+	buffersLimitedRows bool
 }
 
 // planQuery returns a plan that writes the targets of query to outputs, over which r is expressed.
@@ -132,6 +136,10 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 		q.projectTargets(func(target plan.Projection) bool { return target.Expr.IsVolatile() })
 	}
 	q.addLimit()
+	if q.buffersLimitedRows && len(q.projectTargets(isCheapAndStable)) > 0 {
+		// A sort by a constant keeps the order. The rows that the LIMIT discards need no evaluation.
+		q.node = &plan.Sort{Input: q.node, Keys: []plan.SortKey{{Expr: plan.NewConstant(types.NewBool(true), types.Bool)}}}
+	}
 	q.projectTargets(func(plan.Projection) bool { return true })
 	q.addFilters(remaining)
 	q.countStarts(query.StartCounter)
@@ -462,6 +470,10 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.node = &plan.Distinct{Input: q.node, Keys: q.NewColumnExprs(plan.ListProjectionColumns(projected))}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
+	if q.sortsBeforeFirstRow(order) && query.Limit == nil {
+		q.projectTargets(isCheapAndStable)
+	}
+	q.buffersLimitedRows = q.sortsBeforeFirstRow(order) && query.Limit != nil && !q.isSortedBy(order[:1])
 	q.addSort(order, resolve, q.hasBoundedSort())
 	if query.WithTies {
 		q.tieKeys = mapExprs(plan.ListSortExprs(query.OrderBy), resolve)
@@ -470,6 +482,23 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.node = &plan.Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
+}
+
+// sortsBeforeFirstRow reports whether a query that can be suspended needs a sort by order. PostgreSQL evaluates the targets that are
+// isCheapAndStable below that, so all rows have the role and the settings of the first.
+func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
+	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order)
+}
+
+// isCheapAndStable reports whether target can depend on the session, and calls only built-in and inlinable scalar functions.
+func isCheapAndStable(target plan.Projection) bool {
+	return target.Expr.GetVolatility() == builtins.Stable && !target.Expr.Contains(func(node *plan.Expr) bool {
+		if node.IsRegister() || node.Call == nil {
+			return node.Kind == plan.ExprSubquery || node.Kind == plan.ExprSetFunction
+		}
+		definition, isUserFunction := node.Call.Function.Definition.(*catalog.Function)
+		return node.Kind == plan.ExprSubquery || isUserFunction && !binder.IsInlinable(definition)
+	})
 }
 
 // shareVolatileKeys evaluates each volatile sort key once, for the sort, WITH TIES, DISTINCT ON and the pending targets that

@@ -255,11 +255,18 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 	return planned, nil
 }
 
+func (f *frame) checkVolatility(planned *query) error {
+	if planned.ModifiesData && f.program.function.Volatility != catalog.Volatile {
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "a data-modifying statement is not allowed in a non-volatile function")
+	}
+	return nil
+}
+
 // runQuery executes planned and calls visit, which may be nil, with each row until it returns false. It returns the
 // number of rows that were returned or affected.
 func (f *frame) runQuery(planned *query, parameters []types.Datum, visit func(row []types.Datum) (bool, error)) (rowCount int64, err error) {
-	if planned.ModifiesData && f.program.function.Volatility != catalog.Volatile {
-		return 0, sqlstate.Errorf(sqlstate.FeatureNotSupported, "a data-modifying statement is not allowed in a non-volatile function")
+	if err := f.checkVolatility(planned); err != nil {
+		return 0, err
 	}
 	if size := f.getInstanceSize(planned); size > 0 {
 		if err := f.environment.Meter.Grow(size); err != nil {

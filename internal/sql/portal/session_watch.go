@@ -4,6 +4,7 @@ import (
 	"maps"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -25,14 +26,20 @@ type SessionWatch struct {
 	differsFromLatest func() bool
 	// differsFromPrevious is nil unless the rows are also those of the state before the latest.
 	differsFromPrevious func() bool
+	// listingAccess is that of the first computation, or nil unless the statement ReadsFilteredRelation.
+	listingAccess *catalog.Access
 }
 
 // NewSessionWatch returns a watch for a new execution of statement.
 func NewSessionWatch(environment *exec.Environment, statement *exec.Statement) *SessionWatch {
 	watch := &SessionWatch{environment: environment, statement: statement, reads: exec.SessionReads{}}
 	if statement.Volatility != builtins.Immutable {
-		// Casts and date functions read the time zone without its name.
+		// Casts and date functions read these settings without their names.
 		watch.reads[&environment.Location] = func() any { return environment.Location.String() }
+		watch.reads[&environment.IntervalStyle] = func() any { return environment.IntervalStyle }
+	}
+	if statement.CallsUserFunctions || statement.FormatsFloats() {
+		watch.reads[&environment.FloatDigitReduction] = func() any { return environment.FloatDigitReduction }
 	}
 	return watch
 }
@@ -59,24 +66,14 @@ func (w *SessionWatch) RecordReads(compute func() error) error {
 	}()
 	if w.differsFromLatest == nil && w.statement.ReadsFilteredRelation() {
 		environment.RecordRoleRead()
+		w.listingAccess = new(environment.Access)
 	}
 	return compute()
 }
 
-// LimitToRoutineInputs follows the computation of all rows at a routine's OPEN. It lets a loop over the cursor change what would
-// otherwise end it: the settings, unless the statement isRepeatable, and the search_path, unless it calls user-defined functions
-// and the schema is unchanged.
-func (w *SessionWatch) LimitToRoutineInputs(isRepeatable bool) {
-	environment := w.environment
-	if getIdentity := w.reads[&environment.SearchPath]; getIdentity != nil {
-		identity, hash := getIdentity(), environment.Catalog.GetHash()
-		w.reads[&environment.Access] = func() any { return environment.Access }
-		w.reads[&environment.SearchPath] = func() any {
-			return w.statement.CallsUserFunctions && environment.Catalog.GetHash() == hash && getIdentity() != identity
-		}
-	}
-	maps.DeleteFunc(w.reads, func(key any, _ func() any) bool { return !isRepeatable && key != &environment.Access })
-	w.differsFromLatest = w.reads.Watch()
+// hasOutdatedListing reports whether the execution has listed the rows of a system relation for another role than the current one.
+func (w *SessionWatch) hasOutdatedListing() bool {
+	return w.listingAccess != nil && *w.listingAccess != w.environment.Access
 }
 
 // hasChanged reports whether the latest rows are stale. It is false for a nil w.
@@ -92,7 +89,7 @@ func (c *scrollState) getStaleCount() int64 {
 	switch {
 	case !c.watch.hasChanged():
 		return c.staleCount
-	case c.source == nil:
+	case c.source == nil || c.watch.hasOutdatedListing():
 		return int64(len(c.rows)) + 1
 	}
 	return int64(len(c.rows))

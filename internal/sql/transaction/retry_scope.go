@@ -1,8 +1,6 @@
 package transaction
 
 import (
-	"errors"
-
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/exec"
@@ -122,15 +120,10 @@ func (r *Runner) PrepareFetch() error {
 	if r.retryScope.isRetryable() && r.execution == executingForClient {
 		r.storage.enableSchemaAdoption()
 	}
-	err := r.PrepareIrreversible()
-	if !errors.Is(err, kv.ErrSchemaChanged) || !r.storage.isInteractive || !r.storage.hasRead || !r.HasOnlyRead() || r.record.canReplay() {
+	if err := r.checkAsReader(); err != nil {
 		return err
 	}
-	// A read lets a block that has lost its locks keep the schema of its snapshot, as it would for the cursor's rows.
-	if err := r.storage.readUnusedKey(); err != nil {
-		return err
-	}
-	return r.PrepareIrreversible()
+	return r.RecordEffect(EffectIrreversible)
 }
 
 // PrepareIrreversible verifies the retry scope so far, and records an effect that cannot be undone.

@@ -79,10 +79,23 @@ func (t *storageTxn) takePinnedSnapshot() error {
 // TakeCursorSnapshot follows the planning of a cursor. A block's first read locks its catalog records, and gives it the snapshot at
 // which it outlives DDL once it has lost those locks.
 func (r *Runner) TakeCursorSnapshot() error {
-	if !r.storage.isInteractive || r.storage.hasRead || r.transaction.isSnapshotOnly || len(r.catalogReads.oids) == 0 {
+	// A restart discards the reads of its retry scope.
+	if !r.storage.isInteractive || r.storage.hasRead && !r.retryScope.isRestarted || r.transaction.isSnapshotOnly || len(r.catalogReads.oids) == 0 {
 		return nil
 	}
 	return r.storage.readUnusedKey()
+}
+
+// checkAsReader is Verifier.Check for a query or a cursor. If a block that has only read meets a newer schema, a read decides whether it
+// follows that, or keeps the schema of its snapshot because it has lost its locks.
+func (r *Runner) checkAsReader() error {
+	err := r.Verifier.Check()
+	if !errors.Is(err, kv.ErrSchemaChanged) || !r.storage.isInteractive || !r.storage.hasRead || !r.HasOnlyRead() {
+		return err
+	} else if err := r.storage.readUnusedKey(); err != nil {
+		return err
+	}
+	return r.Verifier.Check()
 }
 
 // readUnusedKey has the effects of a query's read. That can take an update lock, so no two blocks use the same key.
