@@ -32,3 +32,13 @@ An independent tester (a model) measured a store with 60 ms for each request: on
 
 A link that has dropped below 1 MiB/s since the last measured upload still makes a commit late: commit_below_trusted_link_rate_is_late, which failed two of three runs. Covering every rate requires
 [an upload before every acknowledgment](slow-link-delays-acknowledged-commits.md#open). An exempt commit does not wait after the expiry either, and the backlogs of several databases can exceed a slowed link together.
+
+**A failed attempt.** A cap of 256 KiB/s makes every backlog above 1 MiB wait, which covers the case's numbers. A variant with one commit of 200 kB and a link that drops to 10 kB/s still lost its commit.
+The cap was not kept, for that reason and for its cost. Two alternating runs, with one client and one storage node, in seconds:
+
+| | Cap of 2 MiB/s | Cap of 256 KiB/s |
+| --- | --- | --- |
+| 30 commits of 1 MB, local MinIO | 0.8, 0.7 | 1.7, 1.7 |
+| 600 commits of 50 kB, local MinIO | 1.7, 2.5 | 3.5, 4.0 |
+| 30 commits of 1 MB, 60 ms for each request | 4.5, 4.4 | 27.3, 27.4 |
+| 600 commits of 50 kB, 60 ms for each request | 5.5, 5.3 | 33.8, 36.2 |

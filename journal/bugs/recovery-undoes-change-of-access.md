@@ -28,6 +28,7 @@ Such a commit, and one that sets an existing role's password, waits for its uplo
 **Limit.** An unreachable store stops no commit, and a revocation is no exception. So the wait ends with success where every other wait for the backup does: if the backup is failing or has a gap, and at a cancellation.
 A new body of a function or a view does not wait, even if it checks access.
 
-**Cost.** One upload for each such transaction. Grants, and changes of objects that the same transaction has created, do not wait.
+**Cost.** One upload for each such transaction. The median `REVOKE` took 33 to 51 ms with a local MinIO, and 0.6 s with 60 ms for each request, against 2 to 6 ms for a `GRANT`.
+The first after the store had fallen silent took 5.0 to 5.5 s, and the next ones did not wait. Grants, and changes of objects that the same transaction has created, do not wait.
 
 **Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, internal/backup/required_upload_test.go, test/bugs/operations/recover_revives_role_password.
