@@ -84,6 +84,12 @@ func (c *parentCheck) verify(environment *Environment) error {
 	return requireParent(environment, key, c.reference, c.values)
 }
 
+// precedesParentWrite reports whether the parent's key was written after the child. verify reports a key that cannot be encoded.
+func (c *parentCheck) precedesParentWrite(environment *Environment) bool {
+	key, err := appendRequiredKey(environment, nil, c.reference, c.values)
+	return err == nil && environment.Txn.IsWrittenSince(key, c.writtenAt)
+}
+
 // checkParentLockable rejects a foreign key check in a transaction that became read-only after its write, because PostgreSQL's check locks a row.
 func checkParentLockable(environment *Environment, reference *plan.Reference) error {
 	if environment.CheckWritable == nil || catalog.IsTemporary(reference.Parent.OID) {

@@ -16,6 +16,8 @@ type constraintWork struct {
 	removals     []*removal
 	parentChecks []parentCheck
 	keyChecks    []keyCheck
+	// examinedCount is the number of parentChecks that have preceded a batch of removals.
+	examinedCount int
 }
 
 // queuedCall is an AFTER trigger with the work that precedes it.
@@ -95,7 +97,7 @@ func (q *mutationQueue) takeWork() constraintWork {
 func (q *mutationQueue) finish() error {
 	for index := 0; ; index++ {
 		for index == len(q.calls) && len(q.removals) > 0 {
-			if err := q.runWork(constraintWork{removals: q.takeRemovals()}); err != nil {
+			if err := q.runRemovals(&q.constraintWork); err != nil {
 				return err
 			}
 		}
@@ -133,10 +135,19 @@ func (q *mutationQueue) closeTransitions(call TriggerCall) {
 	}
 }
 
-func (q *mutationQueue) takeRemovals() []*removal {
-	removals := q.removals
-	q.removals = nil
-	return removals
+// runRemovals takes the removals from work. A check that PostgreSQL queues before the removal of its parent runs first, because
+// the referential action would delete or change the child, and so cancel the check.
+func (q *mutationQueue) runRemovals(work *constraintWork) error {
+	for ; work.examinedCount < len(work.parentChecks); work.examinedCount++ {
+		if check := &work.parentChecks[work.examinedCount]; check.precedesParentWrite(q.environment) {
+			if err := check.verify(q.environment); err != nil {
+				return err
+			}
+		}
+	}
+	removals := work.removals
+	work.removals = nil
+	return q.enforceRemovals(removals)
 }
 
 func (q *mutationQueue) runPrecedingWork(index int) error {
@@ -150,7 +161,7 @@ func (q *mutationQueue) runPrecedingWork(index int) error {
 
 func (q *mutationQueue) runWork(work constraintWork) error {
 	if len(work.removals) > 0 {
-		if err := q.enforceRemovals(work.removals); err != nil {
+		if err := q.runRemovals(&work); err != nil {
 			return err
 		}
 	}
