@@ -48,6 +48,19 @@ func TestWhatOneSessionRetainsIsCharged(t *testing.T) {
 	}
 }
 
+func TestReplayRecordsLeaveMemoryToQueries(t *testing.T) {
+	url := startNode(t, sql.Options{MemoryLimit: smallNodeLimit}).CreateDatabase("shop")
+	// Each record stays below usualReplayMemorySize, and together they exceed the database's limit.
+	for range 60 {
+		connection := sqltest.Connect(t, url)
+		connection.Run("BEGIN")
+		for range 40 {
+			require.NoError(t, connection.ExecParams(t.Context(), "SELECT length($1)", [][]byte{[]byte(strings.Repeat("x", 4000))}, nil, nil, nil).Read().Err)
+		}
+	}
+	sqltest.Connect(t, url).Run("SELECT length(string_agg(repeat(n::text, 100), NULL)) FROM generate_series(1000, 2500) n")
+}
+
 func TestWhatOneStatementRetainsIsCharged(t *testing.T) {
 	connection := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: smallNodeLimit}).CreateDatabase("shop"))
 	connection.Run("CREATE VIEW terms AS SELECT text '" + strings.Repeat("x", 500_000) + "' AS body")

@@ -17,9 +17,9 @@ const (
 	maxRetryScopeSize = 1 << 20
 	// maxReplayInputSize bounds the texts and arguments of a transaction's steps. A longer one is not replayed.
 	maxReplayInputSize = 1 << 20
-	// minReplayMemorySize is the memory that those steps may take even if the database has little left.
-	minReplayMemorySize = 1 << 20
-	recordedValueSize   = 104
+	// Those steps may take minReplayMemorySize even if the database has little memory left, and usualReplayMemorySize while it has a quarter.
+	minReplayMemorySize, usualReplayMemorySize = 32 << 10, 1 << 20
+	recordedValueSize                          = 104
 )
 
 // Effect is a class of what a statement does beyond its checkpoint. Each class includes the consequences of the
@@ -148,8 +148,11 @@ func (c *record) reserveRetained(heldSize, size int) bool {
 
 // canRetain leaves most of the database's memory to its queries.
 func (c *record) canRetain(heldSize, size int) bool {
-	limit := c.meter.GetMemoryLimit()
-	return heldSize+size <= minReplayMemorySize || heldSize+size <= limit/4 && int(c.database.Memory.GetUsed())+size <= limit/2
+	if heldSize+size <= minReplayMemorySize {
+		return true
+	}
+	limit, usedSize := c.meter.GetMemoryLimit(), int(c.database.Memory.GetUsed())+size
+	return heldSize+size <= usualReplayMemorySize && usedSize <= limit/4*3 || heldSize+size <= limit/4 && usedSize <= limit/2
 }
 
 // reserveStep is reserveForReplay for one execution of p.
