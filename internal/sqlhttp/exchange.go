@@ -110,9 +110,11 @@ func (b *streamedBody) Read(destination []byte) (int, error) {
 	return count, err
 }
 
-func (b *streamedBody) release() {
-	if b.reservedSize > 0 {
-		b.account.Release(b.reservedSize)
+// limitReservation returns what the body holds above maxSize bytes.
+func (b *streamedBody) limitReservation(maxSize int64) {
+	if b.reservedSize > maxSize {
+		b.account.Release(b.reservedSize - maxSize)
+		b.reservedSize = maxSize
 	}
 }
 

@@ -25,6 +25,8 @@ const (
 	maxRequestSize = 16 << 20
 	// decodedSizeFactor bounds the memory of a decoded request, relative to its JSON.
 	decodedSizeFactor = 8
+	// While its queries run, a request retains its JSON, the encoded parameters and the arguments, and decodedQuerySize for each query.
+	retainedSizeFactor, decodedQuerySize = 3, 96
 	// transferTimeout bounds reading a request, and is the least send timeout.
 	transferTimeout = time.Minute
 	// maxSendTimeout applies to a session without a send timeout.
@@ -84,7 +86,7 @@ func servePreflight(writer http.ResponseWriter, _ *http.Request) {
 func (h *Handler) serveQuery(writer http.ResponseWriter, request *http.Request) {
 	transfer := newTransfer(http.NewResponseController(writer))
 	body := &streamedBody{writer: writer, transfer: transfer, source: http.MaxBytesReader(writer, request.Body, maxRequestSize)}
-	defer body.release()
+	defer body.limitReservation(0)
 	x := &exchange{ctx: request.Context(), clientAddress: request.RemoteAddr, responder: body, transfer: transfer, body: body}
 	for name, values := range request.Header {
 		x.header.addField(name, values[0])
@@ -147,7 +149,13 @@ func (x *exchange) runSession(login *sql.Login, parameters [][2]string) error {
 	}
 	session.Resume()
 	defer session.Suspend()
-	if err := executeRequest(session, text, x.header.batchReadOnly == "true"); err != nil {
+	request, err := decodeRequest(text)
+	if err != nil {
+		return err
+	} else if x.body != nil {
+		x.body.limitReservation(int64(len(text)*retainedSizeFactor + len(request.Queries)*decodedQuerySize))
+	}
+	if err := executeRequest(session, request, x.header.batchReadOnly == "true"); err != nil {
 		return err
 	}
 	x.transfer.sendTimeout = max(transferTimeout, cmp.Or(session.GetSendTimeout(), maxSendTimeout))

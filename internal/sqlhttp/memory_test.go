@@ -36,6 +36,18 @@ func TestShortElementsAreNotDecodedAtOnce(t *testing.T) {
 	}
 }
 
+func TestDecodedRequestLeavesMemoryToItsParameter(t *testing.T) {
+	// The database has 8 MiB. Its body takes nearly all of that at decodedSizeFactor.
+	cluster := storagetest.NewCluster(t)
+	node := sqltest.StartNodeWithOptions(t, cluster, sql.Options{MemoryLimit: 32 << 20}, pgwire.Options{})
+	_, endpoint := startServer(t, node)
+	client := testClient{t, endpoint, node.CreateDatabase("shop"), []string{"Neon-Raw-Text-Output", "Neon-Array-Mode"}, node}
+	query := `{"query": "SELECT jsonb_array_length($1)", "params": ["[` + strings.Repeat("123456789,", 90_000) + `1]"]}`
+	for _, body := range []string{query, `{"queries": [` + query + `]}`} {
+		require.Contains(t, client.post(http.StatusOK, body), `[["90001"]]`)
+	}
+}
+
 func TestLongParameterListIsBound(t *testing.T) {
 	placeholders := make([]string, maxParameterCount)
 	for index := range placeholders {

@@ -50,16 +50,18 @@ const (
 	decodedParameterSize, maxUnchargedListSize = 96, 512
 )
 
-// executeRequest leaves the response in the session's output.
-func executeRequest(session *sql.Session, text []byte, isReadOnly bool) error {
+func decodeRequest(text []byte) (body requestBody, err error) {
 	// The JSON decoder would replace each invalid byte by U+FFFD.
 	if !utf8.Valid(text) {
-		return sqlstate.Errorf(sqlstate.CharacterNotInRepertoire, "request body is not valid UTF-8")
+		return body, sqlstate.Errorf(sqlstate.CharacterNotInRepertoire, "request body is not valid UTF-8")
+	} else if err := json.Unmarshal(text, &body); err != nil {
+		return body, newBodyError(err)
 	}
-	var body requestBody
-	if err := json.Unmarshal(text, &body); err != nil {
-		return newBodyError(err)
-	}
+	return body, nil
+}
+
+// executeRequest leaves the response in the session's output.
+func executeRequest(session *sql.Session, body requestBody, isReadOnly bool) error {
 	if body.Queries == nil {
 		if err := executeQuery(session, body.queryBody, true); err != nil {
 			return err
