@@ -9,7 +9,8 @@
 **Fix.** It encodes each 256 elements of an open array at once, and reserves working memory as it advances.
 
 **Cost.** A document needs about twice its size in its database's account, and 64 bytes for each member of its largest object. The elements of a long array are copied once more.
-An HTTP request also holds 8 times its body. With `--memory 1GiB`, a parameter with 500,000 members (8.3 MB) therefore fits in the database's 128 MiB, and one with 550,000 (9.1 MB) gets `53200`; over the wire protocol, 600,000 fit.
+An HTTP request held 8 times its body meanwhile, so with `--memory 1GiB` a parameter of 9.1 MB got `53200`, where 063643c6 accepts 14.3 MB. It now returns all but 3 times its body once that is decoded.
+Objects, arrays of small objects and strings then fit up to at least the same size as on 063643c6, in steps of about 1 MB.
 The charges are estimates, and stay: without the parser's, the request with 600,000 members raised a node's resident memory by 115 MiB.
 
-**Tests.** `TestJSONBInputIsCharged`, "concurrent jsonb input" in test/containment, and containment/jsonb_input_exceeds_node_memory.
+**Tests.** `TestJSONBInputIsCharged`, `TestDecodedRequestLeavesMemoryToItsParameter`, "concurrent jsonb input" in test/containment, and containment/jsonb_input_exceeds_node_memory.
