@@ -15,7 +15,13 @@ and another takes its slot. Pebble then compacts other keys as usual, and merges
 No stored byte changes, so the block still fails its checksum.
 
 **Cost.** The waiting compaction keeps the node's tables of that moment on the disk. Meanwhile an idle node reclaims no space, and a received snapshot does not split the tables around it.
-Merges within level 0 rewrite more as new data collects there. In 72 s of the case's load, the median stayed at 50 to 62 ms, against 50 to 74 ms without corruption.
-But single updates took up to 1.3 s, and 585 updates ran, against 1,001. The engine reached 0.9 GB, against 1.3 GB. A read of the corrupt row still gets 57P03 after 10 s.
 
 **Tests.** `TestUnrepairableTableStopsNoOtherCompaction`, `TestPatchResumesTheSuspendedCompaction` and test/bugs/operations/corrupt_last_copy_stalls_neighbors.
+
+## Open
+
+The waiting compaction of a small node covers all keys, so new data stays in level 0, whose merges rewrite more and more. In 72 s of the case's load, the median stayed at 50 to 62 ms, against 50 to 74 ms without corruption.
+But single updates took up to 1.3 s, and 585 updates ran, against 1,001. Level 0 reached 0.8 GB and 30 sublevels. Pebble chooses a compaction's inputs, so only the patch with a durable record can end that.
+The expected failure is test/bugs/operations/corrupt_last_copy_delays_sustained_writes.
+
+A read of the corrupt row still gets 57P03 after 10 s, with the message about a majority.
