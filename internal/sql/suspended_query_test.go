@@ -76,3 +76,18 @@ func TestRestartedDeclarationTakesASnapshot(t *testing.T) {
 	migrator.Run("ALTER TABLE item ADD COLUMN color text")
 	require.Equal(t, "1", reader.Run("FETCH ALL FROM items"))
 }
+
+func TestQueryWithoutReadOutlivesDDL(t *testing.T) {
+	for _, first := range []string{"SELECT * FROM item", "DECLARE items CURSOR FOR SELECT id FROM item; FETCH 1 FROM items"} {
+		forEachLayout(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1), (2)", func(t *testing.T, reader, migrator *sqltest.Connection) {
+			for index, query := range []string{"SELECT 1", "SELECT count(*) FROM pg_class", "EXPLAIN TABLE item", "DO $$ BEGIN END $$", "DECLARE later CURSOR FOR TABLE item"} {
+				reader.Run("BEGIN")
+				reader.Run(first)
+				migrator.Run(fmt.Sprintf("ALTER TABLE item ADD COLUMN column_%d text", index))
+				reader.Run(query)
+				require.Equal(t, "40001", reader.TryRun("INSERT INTO item VALUES (3)"), query)
+				reader.Run("ROLLBACK")
+			}
+		})
+	}
+}

@@ -15,8 +15,10 @@ It also made `DECLARE` read one unused key, to take the locks of its catalog rec
 Once DDL had passed an idle block, every later `FETCH` got `40001` too, because it verified the latest schema. It now keeps the schema of its snapshot, as a query does.
 Such a `DECLARE` waits for admission, and for running DDL on its tables.
 It also reads if it runs again under a newer catalog, which has discarded its first read. So does a bound portal when another statement starts it.
+A query or a `DO` that reads no row verified the latest schema too, and needed a replay. It now reads an unused key after a schema change (`checkAsReader`), and so decides as a table read does.
+Its cost is that a query of the catalog in such a block shows the schema of its snapshot, so a later write can get `40001` where the replay had succeeded.
 
-**Tests.** `TestRestartedDeclarationTakesASnapshot`, test/bugs/history/declare_after_earlier_ddl_takes_no_snapshot, `TestFirstFetchOutlivesDDL`, `TestLaterFetchOutlivesDDL`, test/bugs/history/ddl_passes_declared_cursor, `TestDeclarationsOfTwoBlocksLockNoCommonKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
+**Tests.** `TestQueryWithoutReadOutlivesDDL`, test/bugs/history/query_without_read_gets_40001_after_ddl, `TestRestartedDeclarationTakesASnapshot`, test/bugs/history/declare_after_earlier_ddl_takes_no_snapshot, `TestFirstFetchOutlivesDDL`, `TestLaterFetchOutlivesDDL`, test/bugs/history/ddl_passes_declared_cursor, `TestDeclarationsOfTwoBlocksLockNoCommonKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
 test/bugs/transactions/blocks_with_generated_cursor_names_run_serially and test/bugs/clients/query_beside_cursor_misses_acknowledged_commit.
 
 ## Open
@@ -32,4 +34,5 @@ Reading the cursor at the version of `DECLARE` while the block has only read was
 A portal that is only bound has neither a snapshot nor a lock, so it gives the result of a query that starts at its first Execute: no rows after another session's `TRUNCATE`, which PostgreSQL makes wait.
 The expected failure is test/bugs/clients/bound_portal_sees_later_commits. Starting it at the next Sync would hide DDL, but not other commits, and its block could no longer be replayed. That was not tried.
 
-An independent tester (a model) found that a query that reads no row verifies the latest schema, and can get `40001` (test/bugs/history/query_without_read_gets_40001_after_ddl).
+The description of a statement still needs the latest schema, so it gets `40001` if the block's replay fails (test/bugs/history/description_gets_40001_after_ddl).
+A description is final, and one under the block's older schema could fix outdated types for the session. No fix has been tried.

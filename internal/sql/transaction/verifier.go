@@ -45,6 +45,8 @@ func (v *Verifier) verifyStatement(p *portal.Portal, commits bool) (err error) {
 		v.postponeCheck()
 	case p.HasWrites() && r.retryScope.check == checkComplete && (!p.Result.ReturnsRows || p.Compiled != nil && p.Compiled.IsBlindUpdate()):
 		err = r.storage.CheckWrite(r.environment.StatementContext)
+	case (p.Compiled != nil || p.Statement.Node.GetDoStmt() != nil) && !v.hasReadRoles:
+		err = r.checkAsReader()
 	default:
 		err = v.Check()
 	}
