@@ -59,6 +59,9 @@ type Locks interface {
 	FindMigration(ctx context.Context, spans []keys.Span, shouldWait bool) (hasFoundMigration bool, err error)
 	// LocksReads reports whether plain reads take locks now.
 	LocksReads() bool
+	// RequirePreciseWriteLocks makes home learn the old and new values of the statement's later updates by its end, which can take
+	// a round trip. Otherwise every locking read of such a row waits, whatever its filter, until the transaction's next request.
+	RequirePreciseWriteLocks()
 	// LockSpans waits for the transactions whose locks in spans conflict with mode, or else fails with 55P03 if isNoWait
 	// is set, and advances the snapshot. DDL calls it before it reads a table.
 	LockSpans(ctx context.Context, spans []keys.Span, mode SpanLockMode, isNoWait bool) error

@@ -18,6 +18,8 @@ type rowLocks struct {
 	lockedRows map[string]lockedRow
 	// hasRejectedRow is set if one of lockedRows may have had all of its reads rejected.
 	hasRejectedRow bool
+	// needsPreciseWriteLocks is set from RequirePreciseWriteLocks until the next statement.
+	needsPreciseWriteLocks bool
 	// unusedKeys is the next message.Heartbeat.UnusedKeys, and unusedRowKeys has the lockedRow.rowKey of each.
 	unusedKeys    []keys.Span
 	unusedRowKeys [][]byte
@@ -149,6 +151,9 @@ func (r *rowLocks) makeWriteLock(key, value []byte, mode message.LockMode, isAbs
 	return lock, isCovered
 }
 
+// RequirePreciseWriteLocks implements kv.Txn.
+func (t *txn) RequirePreciseWriteLocks() { t.rows.needsPreciseWriteLocks = true }
+
 // trackWrite precedes the buffering of a write or a condition. In a transaction that locks its writes, its lock must
 // be granted before the statement ends.
 func (r *rowLocks) trackWrite(key []byte, added *version, isAbsent bool) error {
@@ -181,7 +186,7 @@ func (r *rowLocks) trackWrite(key []byte, added *version, isAbsent bool) error {
 			lock.Before = fields.Summarize(previous.value)
 		}
 	}
-	if isCovered {
+	if isCovered && !r.needsPreciseWriteLocks {
 		l.deferred.add(lock)
 	} else {
 		l.pending.add(lock)

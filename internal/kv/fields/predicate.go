@@ -64,6 +64,9 @@ func (p *Predicate) GetEncoding() []byte {
 	return p.encoded
 }
 
+// HasFilter reports whether the predicate has a test.
+func (p *Predicate) HasFilter() bool { return len(p.getTests()) > 0 }
+
 // HasSameFilter reports whether both predicates have the same tests.
 func (p *Predicate) HasSameFilter(other *Predicate) bool {
 	return slices.EqualFunc(p.getTests(), other.getTests(), func(left, right loadedTest) bool {

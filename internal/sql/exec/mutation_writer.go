@@ -342,6 +342,9 @@ func (w *tableWriter) updateRow(old storedRow, row []types.Datum, assignedPositi
 		return false, err
 	}
 	w.recordRowChange(old.key)
+	if w.target.Table.RowSecurity {
+		w.environment.Txn.RequirePreciseWriteLocks() // A wait would reveal the row to a role whose policy hides it.
+	}
 	mayHavePendingCheck := len(w.target.Outbound) > 0 && w.environment.Txn.IsWrittenSince(old.key, 1)
 	w.rows.FollowingRows, w.rows.LocksReads = old.following, w.environment.Txn.LocksReads()
 	rowKey, err := w.rows.UpdateRow(w.environment.StatementContext, w.environment.Txn, old.key, old.values, row)

@@ -32,6 +32,7 @@ func (a *attempt) readAndLock(body *message.Read) error {
 	if isAnswered, err := a.readPipelined(body); isAnswered || err != nil {
 		return err
 	}
+	a.clearRejectedRowShapes(a.locks[:impliedCount], deriver.Predicate)
 	var state lockedSnapshot
 	err := a.withLock(func() error {
 		err := a.acquireListedLocked(a.locks[:impliedCount])
@@ -50,10 +51,44 @@ func (a *attempt) readAndLock(body *message.Read) error {
 	for index := range a.response.Results {
 		a.locks = deriver.AppendAfter(a.locks, &body.Reads[index], &a.response.Results[index])
 	}
+	a.clearRejectedRowShapes(a.locks[impliedCount:], deriver.Predicate)
 	if err := a.withLock(func() error { return a.lockResultsLocked(a.locks[impliedCount:], state) }); err != nil {
 		return err
 	}
 	return a.advanceSnapshot(body)
+}
+
+// clearRejectedRowShapes prevents an update lock of each row in locks that fails the filter of encodedPredicate, and that another
+// transaction has locked. No write follows from such a read, and a wait for that row lock would reveal a row that a policy hides.
+func (a *attempt) clearRejectedRowShapes(locks []message.Lock, encodedPredicate []byte) {
+	isRowRead := func(lock message.Lock) bool {
+		return lock.Mode == message.ModeShared && lock.Span.IsPoint() && lock.Predicate != nil
+	}
+	if !slices.ContainsFunc(locks, isRowRead) {
+		return
+	}
+	var contested []*message.Lock
+	_ = a.withLock(func() error {
+		for index := range locks {
+			if isRowRead(locks[index]) && a.getLocksLocked().HasOtherRowLock(a.lockOwner, locks[index].Span.Start) {
+				contested = append(contested, &locks[index])
+			}
+		}
+		return nil
+	})
+	if len(contested) == 0 {
+		return
+	}
+	predicate := fields.LoadPredicate(encodedPredicate)
+	for index := 0; index < len(contested) && predicate.HasFilter(); index++ {
+		// The read itself meets the same error.
+		if record, err := a.reader.ReadLatest(contested[index].Span.Start); err == nil && record.Exists() {
+			if !predicate.Changes(record.Value, nil) {
+				contested[index].Shape = 0
+			}
+			a.reader.ReleaseValue()
+		}
+	}
 }
 
 // lockedSnapshot is the state of the owner's locks when a read took its snapshot.

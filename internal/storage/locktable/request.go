@@ -89,6 +89,12 @@ func (t *Table) IsBlocked(txnID uint64, requested *message.Lock, ignoresQueue bo
 	return isBlocked
 }
 
+// HasOtherRowLock reports whether another transaction holds or requests message.ModeRow for the single key.
+func (t *Table) HasOtherRowLock(owner *Owner, key []byte) bool {
+	locks, _ := t.index.points.Get(string(key))
+	return slices.ContainsFunc(locks, func(other *lock) bool { return other.owner != owner && other.Mode == message.ModeRow })
+}
+
 // maxComparedLockCount bounds the locks of one owner that RecordCommittedWrites and compareSerialBlock examine.
 const maxComparedLockCount = 32
 
