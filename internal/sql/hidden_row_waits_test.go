@@ -42,6 +42,9 @@ func TestBlockDoesNotWaitForTheLockOfAHiddenRow(t *testing.T) {
 	url := sqltest.StartNode(t).CreateDatabase("app")
 	owner, member := sqltest.Connect(t, url), sqltest.Connect(t, url)
 	owner.Run(hiddenRowSchema)
+	// Under a policy, the holder's read precedes its row lock, so home expects its write and lets no update lock pass.
+	owner.Run(`CREATE ROLE author; GRANT author TO current_user; GRANT ALL ON account TO author;
+		CREATE POLICY known ON account TO author USING (author = 'bob'); SET ROLE author`)
 	for _, statement := range []string{"SELECT id FROM account WHERE id = 2 FOR UPDATE", "UPDATE account SET note = 'x' WHERE id = 2"} {
 		for _, query := range []string{"SELECT * FROM account WHERE id = 2", "UPDATE account SET note = 'y' WHERE id = 2", "DELETE FROM account WHERE email = 'b'"} {
 			require.Empty(t, readBesideBlock(owner, member, statement, query), "%s beside %s", query, statement)

@@ -1,7 +1,7 @@
-"""A lock without a write on a row that a policy hides delays no transaction block (README.md: Known issues).
+"""A lock without a write on a row that a policy hides delays no transaction block (docs/roles.md).
 
-A role's UPDATE of the hidden key must not get 55P03 under lock_timeout, because that reveals the row. Both blocks run under the
-policy, which storage cannot test, so their scans take update locks with the same filter (docs/transactions.md: Locks).
+A role's UPDATE of the hidden key must not get 55P03 under lock_timeout, because that reveals the row. Its scan takes an update
+lock, which waited for every row lock of that key (docs/transactions.md: Locks).
 
 CONTROL=1 uses a key that has no row.
 """
