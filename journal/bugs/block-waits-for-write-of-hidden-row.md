@@ -5,9 +5,17 @@
 **How it shows.** A block's read of a row that a policy hides waits for that row's uncommitted write, or gets `55P03` under `NOWAIT` or `lock_timeout`. That reveals the row. PostgreSQL 17
 returns no row at once, also at `SERIALIZABLE`.
 
-**Cause,** as read in the code. A block's read takes its read lock in storage, before the query node applies the policy. The [fix for row locks](row-lock-reveals-hidden-row.md) kept that
-wait, because the write may change the read's result.
+**Cause.** The read's lock has the policy's filter, as far as storage can test it. But an update by key holds only a tentative write lock, without values, until its block's next request.
+That conflicts with every filter. The read then also [waited for the row lock](row-lock-reveals-hidden-row.md#update-locks).
 
-**Open.** No fix has been tried.
+**Fix.** An update of a table with row security sends its old and new values by the end of its statement.
 
-**Test.** The expected failure test/bugs/roles/block_waits_for_write_of_hidden_row.
+**Cost.** One more round trip for such an update in a block, if it locks at most 8 rows and has no other lock or condition to send.
+
+**Tests.** `TestBlockWaitsForAWriteOnlyIfItsPolicyShowsTheRow` and test/bugs/roles/block_waits_for_write_of_hidden_row.
+
+## Open
+
+The read still waits while the updating statement runs, for a changed index entry, and under a policy that storage cannot test, such as one with a subquery or a user's function.
+Only the reader's query node can evaluate that policy, and it would need the other transaction's uncommitted row. Reading past the write would make the writer's commit wait for the reader, which
+lets any role delay the owner. Neither was built. The expected failure is test/bugs/roles/block_waits_for_row_behind_policy_subquery.

@@ -16,8 +16,13 @@ And a holder that had already idled for 30 s ended with `25P03` before the coord
 **Cost.** One request per 256 locks, and two more, after a wait of 5 s. A bulk write without a duplicate also waits those 5 s for a holder that has idled for 30 s.
 
 **Behind a span.** If the holder's own lock covers a span, its heartbeats [tell whether it has written the key](escalated-row-locks.md), which test/bugs/history/insert_behind_bulk_duplicate_gets_55P03 checks.
-A bulk write behind another bulk write still gets `55P03`, because neither node has both sets of keys. The expected failure is test/bugs/transactions/bulk_insert_behind_bulk_duplicate_gets_55P03.
-Asking the holder about a sample of the keys was considered and not built: it would miss a duplicate outside the sample.
+Behind another bulk write, neither node has both sets of keys. So after the first 5 s the waiter requests up to 4,096 of its keys singly, and the heartbeats report on those. Without a duplicate, `55P03` now takes 10 s.
 
-**Tests.** `TestBulkInsertWaitsOnlyForTheIdleHolderOfADuplicate`, `TestBulkWriteTerminatesAnIdleHolderOnlyAfterCheckingItsKeys`, and in test/bugs/history
+**Tests.** `TestBulkInsertWaitsForADuplicateInAnotherBulkInsert`, test/bugs/transactions/bulk_insert_behind_bulk_duplicate_gets_55P03,
+`TestBulkInsertWaitsOnlyForTheIdleHolderOfADuplicate`, `TestBulkWriteTerminatesAnIdleHolderOnlyAfterCheckingItsKeys`, and in test/bugs/history
 bulk_insert_behind_duplicate_gets_55P03, bulk_insert_behind_many_locks_gets_55P03 and bulk_insert_terminates_holder_of_duplicate.
+
+## Open
+
+A block requests its span after 4,096 keys, before it has computed the others, so it cannot find a later duplicate. Buffering the whole statement first would leave its verified keys without a lock.
+Behind another bulk write, a larger autocommit insert checks only a sample. The expected failure is test/bugs/transactions/bulk_insert_with_late_duplicate_gets_55P03.

@@ -13,10 +13,21 @@ updates fell from 7,555 to 2,977, and blocks with one update from 3,003 to 2,728
 
 **Tests.** `TestSQL/access/hidden_row_locks` and `roles/row_lock_reveals_hidden_row`.
 
+## Update locks
+
+**How it showed.** A `FOR UPDATE` of a hidden row delayed a block's `UPDATE` of its key by up to 5 s.
+
+**Cause.** A read that may precede a write takes an update lock, which waits for every row lock of its key, whatever its filter.
+
+**Fix.** If another transaction has locked the row, storage first tests it against the filter. A rejected row gets a plain read lock.
+
+**Rejected.** Without that wait for visible rows, two blocks that each run `SELECT ... FOR UPDATE` and then `UPDATE` under different policies would deadlock.
+
+**Cost.** One more read of a row that another transaction has locked.
+
+**Tests.** `TestBlockDoesNotWaitForTheLockOfAHiddenRow` and `roles/block_waits_for_hidden_row_lock`.
+
 ## Open
 
-The read lock of a block waits for an uncommitted write that may change its result, also of a hidden row. Serializability needs that wait.
-
-A block's read also waits for another block's update lock with the same filter, because storage cannot test a policy. If both run under a policy, a `FOR UPDATE` of a hidden row
-therefore delays an `UPDATE` of its key by up to 5 s, which reveals the row. `roles/block_waits_for_hidden_row_lock` is an expected failure. No fix was tried: without update
-locks, blocks that read and then write a visible row would deadlock.
+The wait remains under a policy that storage cannot test, and in a split database, whose home range locks a row before its range reads it. Reading it first would cost every lookup under a policy
+a round trip. `roles/split_block_waits_for_hidden_row_lock` is an expected failure.
