@@ -22,7 +22,7 @@ import fuse_disk as fuse
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from helpers import enter_mount_namespace, get_leader, get_status, transfer_leadership, wait_until_replicated
 
-ROW_COUNT, CORRUPT_ROW_ID, MIN_TABLE_BYTES = 25_000, 12_345, 100_000
+ROW_COUNT, MIN_TABLE_BYTES = 25_000, 100_000
 READ_LATENCY_SECONDS = 0.0005 if IS_CONTROL else 0.003
 # This exceeds two complete reads of the replica.
 REPAIR_TIMEOUT_SECONDS = 190
@@ -72,14 +72,14 @@ def list_tables(node):
 
 
 def corrupt_footer(node):
-    """Flips the last bit of the table with the row CORRUPT_ROW_ID."""
-    pattern, match_count = hashlib.md5(str(CORRUPT_ROW_ID).encode()).hexdigest().encode(), 0
-    for path in list_tables(node):
+    """Flips the last bit of the largest table of rows, and returns the ID of a row in it."""
+    for path in sorted(list_tables(node), key=os.path.getsize, reverse=True):
         with open(path, "r+b") as table_file:
             # The keys of rows start with d, unlike those of the change log.
-            if pattern in (content := table_file.read()) and b"d\0\0\0" in content[:100]:
-                match_count += os.pwrite(table_file.fileno(), bytes([content[-1] ^ 1]), len(content) - 1)
-    assert match_count > 0, f"no table holds the row {CORRUPT_ROW_ID}"
+            if b"d\0\0\0" in (content := table_file.read())[:100]:
+                os.pwrite(table_file.fileno(), bytes([content[-1] ^ 1]), len(content) - 1)
+                return next(row_id for row_id in range(0, ROW_COUNT, 10) if hashlib.md5(str(row_id).encode()).hexdigest().encode() in content)
+    raise AssertionError(f"no table of rows has {MIN_TABLE_BYTES} bytes")
 
 
 def wait_for_compactions(nodes):
@@ -89,11 +89,11 @@ def wait_for_compactions(nodes):
         time.sleep(2)
 
 
-def observe_repair(cluster, corrupt_node):
+def observe_repair(cluster, corrupt_node, row_id):
     connection, error_counts, start_time, was_found = cluster.connect("shop"), collections.Counter(), time.monotonic(), False
     while (elapsed_seconds := time.monotonic() - start_time) < REPAIR_TIMEOUT_SECONDS:
         try:
-            assert connection.execute("SELECT length(body) FROM item WHERE id = %s", [CORRUPT_ROW_ID]).fetchone() == (8000,)
+            assert connection.execute("SELECT length(body) FROM item WHERE id = %s", [row_id]).fetchone() == (8000,)
             error_counts["ok"] += 1
         except psycopg.Error as error:
             error_counts[error.sqlstate] += 1
@@ -125,7 +125,7 @@ def check():
                 cluster.kill_node(node)
             for node in nodes:
                 if node is corrupt_node:
-                    corrupt_footer(node)
+                    row_id = corrupt_footer(node)
                 else:
                     for path in list_tables(node):
                         mount_with_latency(path, read_latency)
@@ -136,7 +136,7 @@ def check():
             time.sleep(1)
             wait_until(lambda: get_status(cluster).get("unavailable_range_count") == 0, 60, "a leader for each range")
             transfer_leadership(cluster, "shop", corrupt_node)
-            return observe_repair(cluster, corrupt_node)
+            return observe_repair(cluster, corrupt_node, row_id)
         finally:
             read_latency.value = 0
             if os.environ.get("KEEP") != "1":
