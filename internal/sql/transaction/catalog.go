@@ -3,6 +3,7 @@ package transaction
 import (
 	"slices"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
@@ -110,19 +111,19 @@ func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool
 		if before.HasSameDefinition(after, change.OID) && old != nil {
 			return false
 		}
-		return old != nil && isAffected(used, before, after, old) || current != nil && !hasSameCallSites(old, current) && hidesObject(before, after, current)
+		return old != nil && c.isAffected(used, before, after, old) || current != nil && !hasSameCallSites(old, current) && hidesObject(before, after, current)
 	})
 }
 
 // isAffected reports whether the entries in used depend on the difference between old, an object of before, and its version in after.
-func isAffected(used []catalog.OID, before, after *catalog.Catalog, old catalog.Object) bool {
+func (c *catalogReads) isAffected(used []catalog.OID, before, after *catalog.Catalog, old catalog.Object) bool {
 	oid := old.GetHeader().OID
 	if slices.Contains(used, oid) || !isRelation(old) && slices.Contains(used, allNonRelations) {
 		return true
 	}
 	switch old := old.(type) {
 	case *catalog.Schema:
-		return isAffectedBySchema(used, before, after, old)
+		return isAffectedBySchema(c.storage.runner.meter, used, before, after, old)
 	case *catalog.Table:
 		if current := after.GetTable(oid); isRelation(old) && hasSameColumns(old, current) {
 			return isUsed(used, before, old) && !hasSameRowType(old, current)
@@ -132,18 +133,20 @@ func isAffected(used []catalog.OID, before, after *catalog.Catalog, old catalog.
 }
 
 // isAffectedBySchema is isAffected for a schema. A change of its name or of USAGE on it amounts to dropping and creating its members.
-func isAffectedBySchema(used []catalog.OID, before, after *catalog.Catalog, old *catalog.Schema) bool {
+// It is also true if meter fails, which ends the comparison. That failure recurs in the statement.
+func isAffectedBySchema(meter *admission.Meter, used []catalog.OID, before, after *catalog.Catalog, old *catalog.Schema) bool {
+	const stepsPerRole = 32
 	// The members of a dropped schema have changes of their own.
 	current := after.GetSchema(old.OID)
 	changesUsage := func(role *catalog.Role) bool {
-		return role.OID >= catalog.UserRoleOID &&
+		return meter.Step(stepsPerRole) != nil || role.OID >= catalog.UserRoleOID &&
 			before.HasPrivilege(role.OID, old, catalog.PrivilegeUsage) != before.HasPrivilege(role.OID, current, catalog.PrivilegeUsage)
 	}
 	if current == nil || current.Name == old.Name && !slices.ContainsFunc(before.ListRoles(), changesUsage) {
 		return false
 	}
 	for member := range catalog.IterateObjects[catalog.Object](before) {
-		if member.GetHeader().SchemaOID == old.OID && (isUsed(used, before, member) || hidesObject(before, after, member)) {
+		if meter.Step(1) != nil || member.GetHeader().SchemaOID == old.OID && (isUsed(used, before, member) || hidesObject(before, after, member)) {
 			return true
 		}
 	}

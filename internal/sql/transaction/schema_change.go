@@ -75,7 +75,7 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 			records = appendRecordLocks(records, oid|definitionFlag, nil, nil, false)
 		}
 	}
-	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allNonRelations, allRowTypes}}, len(oids) > maxExcludedRecordCount
+	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allNonRelations, allRowTypes}, storage: &h.storage}, len(oids) > maxExcludedRecordCount
 	if !routineReads.holdUnder(2, current, changed) {
 		records, isWholeCatalog = appendRecordLocks(records, routineCalls, nil, nil, false), isWholeCatalog || !routineReads.holdUnder(1, current, changed)
 	}
