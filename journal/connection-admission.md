@@ -76,6 +76,7 @@ The first five ran with goroutines, once each. That version's p99 at 1,500/s fro
 | X25519 without ML-KEM, all attributes shared | 64 first queries still failed. It gives up post-quantum secrecy. |
 | One turn in 32 for frequent logins, all attributes shared | 72 and 94 first queries failed, against 115 and 98. Pooled errors were 169 and 224, against 112 and 231. |
 | Steps of 128 MiB in [the heap's headroom](heap-headroom.md), in place of 32 MiB | Two collections in the storm in place of three, and a p99 of 18 and 117 ms, against 28 and 19. |
+| X25519 without ML-KEM or tickets, and the storm's logins refused right after their key exchange, at 2,500/s with all attributes shared | 85 of 239 first queries failed, against 150. With one yield per step it was 89, and pooled statements failed too. This is about the least work that tells the databases apart. |
 | Fewer allocations in a login | Not built. Of 55 MB/s, the TLS handshake allocates at least 65%, and SCRAM with the session 4%. |
 
 ## What remains

@@ -40,6 +40,8 @@ const (
 	RequiredUploadVersion Version = 6
 	// SuccessorVersion adds membership.Member.IsUnmoved, and the procedure that lists a node's replaced peers.
 	SuccessorVersion Version = 6
+	// DeduplicationVersion lets the log compress a batch above 1 MiB.
+	DeduplicationVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -331,6 +331,7 @@ func (n *node) openStore() (err error) {
 
 		AwaitsWitnesses:     true,
 		AcceptsOldDisk:      n.config.AcceptsOldDisk,
+		CanDeduplicate:      func() bool { return n.settings.IsActive(clusterconfig.DeduplicationVersion) },
 		MaxBacklogBytes:     int(n.config.planMemory().requestMemorySize),
 		MaxLogIndexBytes:    n.config.planMemory().logIndexSize,
 		TryRunAfterHandlers: n.endpoint.TryRunAfterHandlers,
