@@ -17,6 +17,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
+	"github.com/baltra/baltradb/internal/kv/rolepassword"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/recovery"
 )
@@ -221,7 +222,14 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 		saved.Header = live.Header
 	}
 	if live.Header.Incarnation < r.plan.Version {
-		readError, err := r.recreateDatabase(ctx, saved, live.Header.Incarnation)
+		adjustState := func(state kv.State) kv.State { return state }
+		// Only a database with unsaved changes has a copy. A corrupt block may hide a snapshot or a password.
+		if !isBehind && report.CopyName != "" && !errors.Is(r.findInconsistency(saved.Name), errCorruptRows) {
+			if adjustState, err = r.applySurvivingRevocations(ctx, saved); err != nil {
+				return fmt.Errorf("read the surviving snapshots and passwords of database %q: %w", saved.Name, err)
+			}
+		}
+		readError, err := r.recreateDatabase(ctx, saved, live.Header.Incarnation, adjustState)
 		if errors.Is(err, kv.ErrDatabaseDeleted) {
 			return nil
 		} else if err != nil {
@@ -234,12 +242,31 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 	return saved.RestoreExtentIndex(ctx, r.client)
 }
 
+// applySurvivingRevocations requires a home range that is as new as saved. It removes the snapshots that home has deleted from saved,
+// and adjustState gives a state home's passwords of roles. It adds no snapshot, since the state of an unsaved one is lost.
+func (r *planRestorer) applySurvivingRevocations(ctx context.Context, saved *backup.SavedDatabase) (adjustState func(kv.State) kv.State, _ error) {
+	_, snapshots, listError := r.client.ListSnapshots(ctx, saved.Name)
+	_, _, survivingState, err := r.client.ExportDatabase(ctx, saved.Name)
+	if err := errors.Join(listError, err); err != nil {
+		return nil, err
+	}
+	isListed := map[kv.Version]bool{}
+	for _, snapshot := range snapshots {
+		isListed[snapshot.Version] = true
+	}
+	saved.Snapshots = slices.DeleteFunc(saved.Snapshots, func(snapshot kv.Snapshot) bool { return !isListed[snapshot.Version] })
+	passwords, err := rolepassword.ReadFromState(survivingState)
+	return func(state kv.State) kv.State { return rolepassword.ReplaceInState(state, slices.Clone(passwords)) }, err
+}
+
 // recreateDatabase replaces replacedIncarnation, which is zero for none. It has the results of loadSavedState.
-func (r *planRestorer) recreateDatabase(ctx context.Context, saved *backup.SavedDatabase, replacedIncarnation kv.Version) (readError, err error) {
+func (r *planRestorer) recreateDatabase(
+	ctx context.Context, saved *backup.SavedDatabase, replacedIncarnation kv.Version, adjustState func(kv.State) kv.State,
+) (readError, err error) {
 	return r.loadSavedState(ctx, saved, func(state kv.State) error {
 		create := r.makeCreate(saved.Name, saved.Header, saved.Snapshots, saved.Version)
 		create.Header.CreationVersion = saved.ID
-		return r.client.RecreateDatabase(ctx, saved.Name, replacedIncarnation, create, state)
+		return r.client.RecreateDatabase(ctx, saved.Name, replacedIncarnation, create, adjustState(state))
 	})
 }
 
