@@ -118,10 +118,12 @@ func (s *server) getDatabase(ctx context.Context, input *nameInput) (*body[admin
 
 func (s *server) updateDatabase(ctx context.Context, input *updateInput) (*body[adminapi.Database], error) {
 	header, err := s.Tenants.UpdateDatabase(ctx, input.Name, convertSettings(input.Body))
+	// A suspension has taken effect even if its upload has failed.
+	if header.IsSuspended {
+		s.EndSessions(input.Name, header.Incarnation, kv.NewSuspendedError(), 0)
+	}
 	if err != nil {
 		return nil, err
-	} else if header.IsSuspended {
-		s.EndSessions(input.Name, header.Incarnation, kv.NewSuspendedError(), 0)
 	}
 	return s.getDatabase(ctx, &nameInput{input.Name})
 }

@@ -64,10 +64,13 @@ func (s *server) deleteSnapshot(ctx context.Context, input *snapshotInput) (*str
 
 func (s *server) restoreDatabase(ctx context.Context, input *restoreInput) (*body[adminapi.RestoredDatabase], error) {
 	replaced, err := s.Tenants.RestoreDatabase(ctx, input.Name, tenant.RestorePoint(input.Body))
+	// A restore has taken effect even if the upload of replaced has failed.
+	if replaced.Incarnation != 0 {
+		// Pools then replace their idle connections. A busy session gets its error in reply to a statement.
+		s.EndSessions(input.Name, replaced.Incarnation, kv.NewRestoredError(), time.Second)
+	}
 	if err != nil {
 		return nil, err
 	}
-	// Pools then replace their idle connections. A busy session gets its error in reply to a statement.
-	s.EndSessions(input.Name, replaced.Incarnation, kv.NewRestoredError(), time.Second)
 	return &body[adminapi.RestoredDatabase]{adminapi.RestoredDatabase{Name: input.Name, ReplacedSnapshot: convertSnapshot(replaced)}}, nil
 }
