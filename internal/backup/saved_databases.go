@@ -163,23 +163,28 @@ func (r *restoreRun) describeDatabase(database *storedDatabase, extents []messag
 
 // listExtents returns those of the last database of each name that no rollback has discarded, in the order of g.source.
 func (g *databaseGroup) listExtents() (map[databaseKey][]message.Extent, error) {
-	extents := map[databaseKey][]message.Extent{}
+	extents, importNonces := map[databaseKey][]message.Extent{}, map[databaseKey]uint32{}
+	for _, databases := range g.databasesByName {
+		database := databases[len(databases)-1]
+		if snapshots, _ := database.listSnapshots(); len(snapshots) > 0 && snapshots[0].ImportedID != 0 {
+			importNonces[database.key] = snapshots[0].ImportNonce
+		}
+	}
+	// usesImport is false for an extent of an interrupted import.
+	usesImport := func(imported entry) bool {
+		nonce, isImported := importNonces[imported.database]
+		return isImported && nonce == getImportNonce(imported)
+	}
 	return extents, g.source.visitEntries(func(listed entry) {
 		databases := g.databasesByName[listed.database.name]
 		if len(databases) == 0 || listed.origin == originSummary {
 			return
 		}
 		database := databases[len(databases)-1]
-		if database.key == listed.database && !database.isDiscarded(listed) && (!listed.IsImported() || database.usesImport(listed)) {
+		if database.key == listed.database && !database.isDiscarded(listed) && (!listed.IsImported() || usesImport(listed)) {
 			extents[database.key] = append(extents[database.key], listed.Extent)
 		}
 	})
-}
-
-// usesImport is false for an extent of an interrupted import.
-func (d *storedDatabase) usesImport(imported entry) bool {
-	snapshots, _ := d.listSnapshots()
-	return len(snapshots) > 0 && snapshots[0].ImportedID != 0 && snapshots[0].ImportNonce == getImportNonce(imported)
 }
 
 // rebuildIndex follows extents back from cursor. That omits the uploads that a lost leader did not record, which overlap the others.
