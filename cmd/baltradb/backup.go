@@ -111,6 +111,11 @@ func (c *restoreBackupCommand) Run(ctx context.Context) error {
 	if err := store.SelectCluster(sourceID).CheckRestorable(ctx); err != nil && (!c.IgnoreSeal || !errors.Is(err, backup.ErrSealedStore)) {
 		return err
 	}
+	if settings, err := target.FetchSettings(ctx); err != nil {
+		return err
+	} else if err := store.SelectCluster(sourceID).CheckTargetVersion(ctx, settings.GetVersions().Active); err != nil {
+		return err
+	}
 	targetID := target.GetIdentity().ClusterID
 	recovery := backup.ClusterRestore{
 		Source: store.SelectCluster(sourceID), Name: c.Database, Time: c.Timestamp, TargetClusterID: targetID,

@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+
+	"github.com/baltra/baltradb/internal/backup/manifest"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 )
 
 // The markers of a store that a restore must not use, after its cluster's prefix.
@@ -41,6 +44,17 @@ func (s *Store) CheckRestorable(ctx context.Context) error {
 		return ErrSealedStore
 	}
 	return err
+}
+
+// CheckTargetVersion fails if the backup may have formats that the nodes of a cluster with the active targetVersion do not maintain.
+func (s *Store) CheckTargetVersion(ctx context.Context, targetVersion clusterconfig.Version) error {
+	if targetVersion >= clusterconfig.ManifestRegistryVersion {
+		return nil
+	} else if hasRegistry, err := manifest.HasRegistry(ctx, manifestBucket{s}); !hasRegistry {
+		return err
+	}
+	return fmt.Errorf(`the backup has cluster version %d, but the new cluster has version %d; upgrade its nodes, and run "baltradb upgrade finalize"`,
+		clusterconfig.ManifestRegistryVersion, targetVersion)
 }
 
 func (s *Store) makeEpochPrefix() string { return s.clusterPrefix + "epochs/" }

@@ -38,6 +38,12 @@ func listRegistry(ctx context.Context, bucket Bucket) (names []string, sizes []i
 	return names, sizes, err
 }
 
+// HasRegistry reports whether a Writer has had WriterConfig.MayCreateRegistry. Its segments from then on follow the registry.
+func HasRegistry(ctx context.Context, bucket Bucket) (bool, error) {
+	names, _, err := listRegistry(ctx, bucket)
+	return len(names) > 0, err
+}
+
 // loadRegistry skips corrupt objects, since they hold no record.
 func loadRegistry(ctx context.Context, bucket Bucket) (*registry, error) {
 	loaded := &registry{lengths: map[logID]uint64{}}

@@ -119,8 +119,8 @@ func getStoredKind(record string) byte {
 }
 
 func (c *Catalog) newDecoder(record string) coder {
-	if len(record) < recordHeaderSize || record[0] != formatVersion && record[0] != taggedFormatVersion {
-		return coder{isDecoding: true, catalog: c, err: fmt.Errorf("the format version is not %d or %d", formatVersion, taggedFormatVersion)}
+	if len(record) < recordHeaderSize || record[0] < formatVersion || record[0] > entryListFormatVersion {
+		return coder{isDecoding: true, catalog: c, err: fmt.Errorf("the format version is not from %d to %d", formatVersion, entryListFormatVersion)}
 	}
 	return coder{isDecoding: true, catalog: c, input: record[recordHeaderSize:]}
 }
@@ -145,7 +145,7 @@ func (c *Catalog) decodeEntry(oid OID, record string) (entry, error) {
 	}
 	object.GetHeader().OID = oid
 	var fields []taggedField
-	if record[0] == taggedFormatVersion {
+	if record[0] >= taggedFormatVersion {
 		codeSlice(&decoder, &fields, (*taggedField).code)
 	}
 	object.code(&decoder)
@@ -222,7 +222,7 @@ func encodeObject(object Object) string {
 func encodeRecord(kind byte, code func(*coder), taggedFields ...taggedField) string {
 	encoder := coder{output: []byte{formatVersion, kind}}
 	if len(taggedFields) > 0 {
-		encoder.output[0] = taggedFormatVersion
+		encoder.output[0] = selectFormatVersion(taggedFields)
 		codeSlice(&encoder, &taggedFields, (*taggedField).code)
 	}
 	code(&encoder)

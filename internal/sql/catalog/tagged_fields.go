@@ -9,6 +9,10 @@ import (
 // release keeps the tags that it does not know, so every further field of an object belongs there.
 const taggedFormatVersion = 2
 
+// entryListFormatVersion is taggedFormatVersion with entryListsTag. Release 063643c6 would keep that tag without maintaining the lists,
+// and its `backup restore` can import such a record, so it must fail to decode it.
+const entryListFormatVersion = 3
+
 const (
 	aclsTag = iota + 1
 	ownerTag
@@ -26,6 +30,13 @@ type taggedField struct {
 func (f *taggedField) code(c *coder) {
 	codeInteger(c, &f.tag)
 	c.codeString(&f.value)
+}
+
+func selectFormatVersion(fields []taggedField) byte {
+	if slices.ContainsFunc(fields, func(field taggedField) bool { return field.tag == entryListsTag }) {
+		return entryListFormatVersion
+	}
+	return taggedFormatVersion
 }
 
 // findFieldCoder returns the function that codes one tagged field of object, or nil for an unknown tag. isSet is false if the
