@@ -201,7 +201,7 @@ func (c *backupContent) findDatabases(source inventorySource, isSelected func(na
 	}
 	group := &databaseGroup{databasesByName: make(map[string][]*storedDatabase, len(byKey)), source: source}
 	for key, database := range byKey {
-		database.recoveries = c.recoveries
+		database.recoveries, database.hasClusterRollback = c.recoveries, len(c.rollbackTimes) > 0
 		if oldest, isPending := pendingChanges[key]; isPending && database.finder.minTime == 0 {
 			database.markUnsaved(oldest, c.rollbackTimes, deletions[key.name])
 		}

@@ -220,3 +220,27 @@ func TestFirstStoreGetsTheTombstonesOfEarlierDeletions(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, DeletedByCluster, status)
 }
+
+func TestFastClockAtTheDeletionOfANameSparesItsNextDatabase(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	database := f.createDatabase("app")
+	database.commitRows(makeRows(8, 0, 1, "after the deletion"))
+	f.waitUntilUploaded()
+	require.NoError(t, f.config.Store.writeTombstone(t.Context(), databaseKey{name: "app"}, f.GetWallTime().Add(time.Hour).UnixMicro()))
+	require.NoError(t, f.config.Store.RecordRangeRecovery(t.Context(), RangeRecovery{Version: database.id - 1}))
+	recovered, _ := f.recoverFleet(ClusterRestore{})
+	require.Equal(t, database.expected, exportRows(t, recovered, "app"))
+}
+
+func TestDeletionOfANameCoversADatabaseThatMayBeLost(t *testing.T) {
+	t.Parallel()
+	deletion := tombstone{writeTime: time.Now()}
+	for cause, database := range map[string]*storedDatabase{
+		"recovery":     {lastVersion: 1, chainBuilder: chainBuilder{recoveries: []RangeRecovery{{Version: 2}}}},
+		"rollback":     {hasClusterRollback: true},
+		"store change": {finder: rollbackFinder{storeChange: storeChange{hasFormerExtent: true}}},
+	} {
+		require.True(t, deletion.followsLostDatabase(database), cause)
+	}
+}

@@ -36,6 +36,8 @@ type storedDatabase struct {
 	snapshots       []storedSnapshot
 	// deletions are those in the manifest.
 	deletions []tombstone
+	// hasClusterRollback is set if the store records a rollback of the cluster, at any time.
+	hasClusterRollback bool
 }
 
 func (d *storedDatabase) addEntry(added entry) {
@@ -110,6 +112,12 @@ func (d *storedDatabase) isImported() bool {
 // database is in a log of the current store.
 func (d *storedDatabase) predatesStore() bool {
 	return !d.isUnsaved && !d.finder.storeChange.hasCurrentExtent && d.lastTime < d.finder.storeChange.identityTime
+}
+
+// mayBeLost reports whether the cluster can lack the database without having deleted it. A change of the store may hide either cause.
+func (d *storedDatabase) mayBeLost() bool {
+	return d.hasClusterRollback || d.isOnlyInFormerStore() ||
+		slices.ContainsFunc(d.recoveries, func(recovery RangeRecovery) bool { return d.lastVersion < recovery.Version })
 }
 
 // precedes orders the databases of one name. Versions from before a rollback have no order with later ones.

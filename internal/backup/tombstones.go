@@ -36,11 +36,11 @@ type tombstone struct {
 	writeTime time.Time
 }
 
-// followsLostDatabase reports whether t may have deleted the name after its cluster had lost database in a forced recovery.
+// followsLostDatabase reports whether t may have deleted the name after its cluster had lost database in a forced recovery or a rollback.
 // The ID of an imported database has no order with the versions, so the times must agree.
 func (t tombstone) followsLostDatabase(database *storedDatabase) bool {
 	if t.database.id == 0 {
-		return t.writeTime.Add(-deletedNameMargin).UnixMicro() > database.lastTime
+		return database.mayBeLost() && t.writeTime.Add(-deletedNameMargin).UnixMicro() > database.lastTime
 	}
 	return t.database.id != database.key.id && t.database.id > database.lastVersion && t.writeTime.UnixMicro() > database.lastTime
 }

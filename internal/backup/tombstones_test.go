@@ -148,6 +148,7 @@ func TestDeletedNameCoversADatabaseThatARecoveryHasLost(t *testing.T) {
 			f.startNextEpoch(1)
 			f.createDatabase("app")
 			f.waitUntilUploaded()
+			require.NoError(t, f.config.Store.RecordRangeRecovery(ctx, RangeRecovery{Version: 1 << 39, Time: time.Now().UnixMicro()}))
 			deleted := databaseKey{name: "app", id: testCase.id}
 			require.NoError(t, f.config.Store.writeTombstone(ctx, deleted, writeTime.UnixMicro()))
 			// Neither a repetition nor a copy of the store changes the time.

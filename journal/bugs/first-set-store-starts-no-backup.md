@@ -8,6 +8,5 @@
 **Cause.** A storage node creates its uploader only at its start, and only if it has a store then.
 
 **Fix.** Such a node watches the setting, hands over its leaderships, and opens its data directory again within its process. All nodes do so together, which happens once in a cluster's life.
-The empty string in `unsealed_urls` remains.
 
 **Tests.** test/bugs/backup/first_set_store_starts_no_backup.
