@@ -25,7 +25,8 @@ type uploadWaitCounter struct {
 
 func (c *uploadWaitCounter) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
 	if message.Type(request[0]) == message.TypeAwaitBackup {
-		if c.count.Add(1); c.isUnavailable.Load() {
+		c.count.Add(1)
+		if c.isUnavailable.Load() {
 			return (&message.Response{Status: message.StatusOverloaded}).Append(nil), nil
 		}
 	}
