@@ -135,6 +135,10 @@ func (h *host) EndTransaction(isCommit, isChained bool, loopCursorNames []string
 	return h.Runner.EndRoutineTransaction(isCommit, isChained)
 }
 
+func (h *host) LockTables(statement *exec.Statement) error {
+	return h.Runner.LockRoutineTables(statement)
+}
+
 func (h *host) PaceTransaction() error { return h.environment.Meter.PaceRoutine() }
 
 func (h *host) AcquireAdvisoryLock(lock builtins.AdvisoryLock, wait bool) (bool, error) {

@@ -162,6 +162,24 @@ func (f *frame) prepare(source *fragment, resultTypes ...*types.Type) (*query, e
 // getPlan returns the plan of source for the current catalog and variable types. Where a cast exists, its columns
 // have resultTypes.
 func (f *frame) getPlan(source *fragment, resultTypes ...*types.Type) (*query, error) {
+	return f.planWithLocks(func() (*query, error) { return f.getUnlockedPlan(source, resultTypes) })
+}
+
+// planWithLocks calls makePlan until Host.LockTables leaves the catalog unchanged.
+func (f *frame) planWithLocks(makePlan func() (*query, error)) (*query, error) {
+	for {
+		planned, err := makePlan()
+		if err != nil || len(planned.Tables) == 0 {
+			return planned, err
+		}
+		plannedCatalog := f.environment.Catalog
+		if err := f.runtime.host.LockTables(planned.Statement); err != nil || f.environment.Catalog == plannedCatalog {
+			return planned, err
+		}
+	}
+}
+
+func (f *frame) getUnlockedPlan(source *fragment, resultTypes []*types.Type) (*query, error) {
 	if err := f.refreshVariables(); err != nil {
 		return nil, err
 	}

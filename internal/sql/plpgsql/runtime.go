@@ -61,6 +61,8 @@ type Host interface {
 	// EndTransaction computes the remaining rows of the cursors in loopCursorNames, commits or rolls back, and starts a
 	// new transaction. If isChained is set, that has the same read-only mode.
 	EndTransaction(isCommit, isChained bool, loopCursorNames []string) error
+	// LockTables precedes the start of statement. It can replace the catalog, which outdates statement.
+	LockTables(statement *exec.Statement) error
 	// PaceTransaction precedes each query. The first one after EndTransaction may have to wait for the budget.
 	PaceTransaction() error
 }

@@ -285,9 +285,11 @@ func (f *frame) getDynamicArguments(call dynamicCall) exec.Arguments {
 }
 
 func (f *frame) planDynamic(call dynamicCall, node *pg.Node, isCursor bool) (*query, error) {
-	options, arguments := f.runtime.host.GetPlanOptions(), f.getDynamicArguments(call)
-	options.ParameterTypes, options.ResolveVariable, options.IsCursor = arguments.Types, arguments.ResolveVariable, isCursor
-	return compileQuery(options, node)
+	return f.planWithLocks(func() (*query, error) {
+		options, arguments := f.runtime.host.GetPlanOptions(), f.getDynamicArguments(call)
+		options.ParameterTypes, options.ResolveVariable, options.IsCursor = arguments.Types, arguments.ResolveVariable, isCursor
+		return compileQuery(options, node)
+	})
 }
 
 func (p *bodyParser) parseExecute() action {

@@ -1,0 +1,35 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestCommittingRoutineFollowsDDLOnItsTables(t *testing.T) {
+	for _, statement := range []string{"UPDATE live SET n = 8 WHERE id = 1", "PERFORM FROM live", "EXECUTE $$DELETE FROM live$$", "INSERT INTO live VALUES (0)"} {
+		t.Run(statement, func(t *testing.T) {
+			t.Parallel()
+			app, migrator := startMigration(t, "")
+			migrator.Run("SELECT pg_advisory_lock(1)")
+			finish := startStatement(t, app, "DO 'BEGIN PERFORM FROM live; COMMIT; PERFORM pg_advisory_lock(1); "+statement+"; END'")
+			waitForValue(t, migrator, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+			migrator.Run("ALTER TABLE live ADD note text DEFAULT 'new' NOT NULL; CREATE INDEX ON live (n)")
+			migrator.Run("SELECT pg_advisory_unlock(1)")
+			require.Empty(t, finish())
+			require.Equal(t, migrator.Run("SELECT count(*) FROM live WHERE n + 0 = 8"), migrator.Run("SELECT count(*) FROM live WHERE n = 8"))
+		})
+	}
+}
+
+// Otherwise the routine would request that lock at its COMMIT, and deadlock with a CREATE INDEX that has taken it meanwhile.
+func TestCommittingRoutineLocksTheTableOfAnInsert(t *testing.T) {
+	app, migrator := startMigration(t, "CREATE TABLE event (id int)")
+	migrator.Run("SELECT pg_advisory_lock(1)")
+	finish := startStatement(t, app, "DO 'BEGIN COMMIT; INSERT INTO event VALUES (1); PERFORM pg_advisory_lock(1); END'")
+	waitForValue(t, migrator, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+	assert.Equal(t, "55P03", migrator.TryRun("BEGIN; LOCK TABLE event IN SHARE MODE NOWAIT"))
+	migrator.Run("ROLLBACK; SELECT pg_advisory_unlock(1)")
+	require.Empty(t, finish())
+}
