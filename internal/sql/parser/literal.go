@@ -152,13 +152,28 @@ func (f *literalFinder) visitStatement(node *pg_query.Node) {
 			}
 		}
 	case *pg_query.Node_UpdateStmt:
-		f.visitCondition(node.UpdateStmt.WhereClause)
+		f.visitTargetCondition(node.UpdateStmt.WhereClause, node.UpdateStmt.FromClause)
 		for _, target := range node.UpdateStmt.TargetList {
 			f.visitAssignment(target.GetResTarget())
 		}
 	case *pg_query.Node_DeleteStmt:
-		f.visitCondition(node.DeleteStmt.WhereClause)
+		f.visitTargetCondition(node.DeleteStmt.WhereClause, node.DeleteStmt.UsingClause)
 	}
+}
+
+// visitTargetCondition keeps the literals of a write with a lateral locking input, which the planner compares with those of that input.
+func (f *literalFinder) visitTargetCondition(condition *pg_query.Node, inputs []*pg_query.Node) {
+	if !slices.ContainsFunc(inputs, hasLateralLock) {
+		f.visitCondition(condition)
+	}
+}
+
+func hasLateralLock(node *pg_query.Node) bool {
+	if join := node.GetJoinExpr(); join != nil {
+		return hasLateralLock(join.Larg) || hasLateralLock(join.Rarg)
+	}
+	input := node.GetRangeSubselect()
+	return input.GetLateral() && len(input.Subquery.GetSelectStmt().GetLockingClause()) > 0
 }
 
 func (f *literalFinder) visitSelect(node *pg_query.SelectStmt) {

@@ -88,7 +88,7 @@ func (j *joinPlanner) findDeferredTarget() *joinItem {
 }
 
 // repeatsFilter reports whether query, which may be nil, reads only the table of target, and applies the operator of filter to the same columns.
-// It ignores the values, because equal literals can become different parameters.
+// Their constants must be equal, unless one has a parameter, whose value is unknown.
 func repeatsFilter(query *plan.Query, target *plan.Source, filter *plan.Expr) bool {
 	if query == nil || query.From == nil || query.From.Kind != plan.SourceTable || query.From.Table.OID != target.Table.OID {
 		return false
@@ -102,8 +102,19 @@ func repeatsFilter(query *plan.Query, target *plan.Source, filter *plan.Expr) bo
 	}
 	return slices.ContainsFunc(normalizeConditions(plan.SplitConjunction(query.Where)), func(condition *plan.Expr) bool {
 		compared := condition.CollectColumns()
-		return condition.Kind == filter.Kind && condition.Name == filter.Name && compared.IsSubsetOf(columns) && columns.IsSubsetOf(compared)
+		return condition.Kind == filter.Kind && condition.Name == filter.Name && compared.IsSubsetOf(columns) && columns.IsSubsetOf(compared) &&
+			(condition.ContainsKind(plan.ExprParameter) || filter.ContainsKind(plan.ExprParameter) || plan.EqualExprs(listConstants(condition), listConstants(filter)))
 	})
+}
+
+func listConstants(expr *plan.Expr) (constants []*plan.Expr) {
+	expr.Contains(func(node *plan.Expr) bool {
+		if node.Kind == plan.ExprConstant {
+			constants = append(constants, node)
+		}
+		return false
+	})
+	return constants
 }
 
 // defersTarget reports whether start has at most one row of deferredTarget.
