@@ -109,3 +109,24 @@ func TestFailedReplayKeepsABlockThatBeganAfterAQuery(t *testing.T) {
 	require.Equal(t, "40001", app.TryRun("UPDATE product SET sold = 1"))
 	require.Equal(t, "25P02", app.TryRun("UPDATE product SET sold = 2"))
 }
+
+func TestBlockWithoutWritesCommitsAfterAnInterruptedReplay(t *testing.T) {
+	node, cluster := startScriptedNode(t, sql.Options{})
+	app, other := openShop(t, node)
+	app.Run("BEGIN")
+	app.Run("SELECT price FROM product; SET application_name = 'outer'")
+	app.Run("SAVEPOINT a; SET application_name = 'inner'; INSERT INTO purchase (note) VALUES ('inner')")
+	cluster.addResults("Read", sqlstate.Errorf(sqlstate.DeadlockDetected, "deadlock detected"), errInjectedTimeout)
+	require.Equal(t, "57014", app.TryRun("SELECT sold FROM product"))
+	app.Run("ROLLBACK TO a")
+	other.Run("UPDATE product SET price = 11")
+	app.Run("COMMIT")
+	require.Equal(t, "outer", app.Run("SHOW application_name"))
+	require.Equal(t, "0", app.Run("SELECT count(*) FROM purchase"))
+}
+
+func TestSavepointAfterAnInterruptedReplayKeepsEarlierWrites(t *testing.T) {
+	app, other, _ := startInterruptedReplay(t, "SELECT sold FROM product")
+	app.Run("ROLLBACK TO a; SAVEPOINT b; ROLLBACK TO b; COMMIT")
+	require.Equal(t, "1kept", other.Run(listNotes))
+}

@@ -20,6 +20,8 @@ type Checkpoint struct {
 	portalSerial         portal.Serial
 	advisoryLocks        advisory.Counts
 	createdSequenceCount int
+	// mayHaveWrites is set unless the transaction is known to have neither written nor locked a row. Nothing restores it.
+	mayHaveWrites bool
 
 	// Only a re-execution restores these. After a rollback the client has still seen what was read and generated.
 	savepoints       *savepoint
@@ -36,7 +38,7 @@ func (r *Runner) MakeCheckpoint() Checkpoint {
 	created := Checkpoint{
 		state: r.Session.current, isBlock: t.state.isInBlock(), isReadOnly: t.isReadOnly, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
 		savepoints: t.savepoints, sequences: r.sequences.getSnapshot(), catalogReadCount: len(r.catalogReads.oids), abortedOIDFloor: t.abortedOIDFloor,
-		hasQueried: t.hasQueried, hasTakenSnapshot: t.hasTakenSnapshot,
+		hasQueried: t.hasQueried, hasTakenSnapshot: t.hasTakenSnapshot, mayHaveWrites: r.storage.mayHaveWrites || t.writeState != writesIntact,
 		createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.AdvisoryLocks.getCounts(),
 	}
 	if r.storage.Txn != nil {
@@ -66,6 +68,8 @@ func (r *Runner) abortSubtransaction(target *Checkpoint) {
 		if r.storage.Txn != nil {
 			r.storage.ReleaseLocks(r.environment.StatementContext)
 		}
+	} else {
+		r.transaction.hasNothingToReplay = !target.mayHaveWrites && target.state.editedCatalog == r.Session.committed.editedCatalog
 	}
 	r.portals.DiscardPortals(target.portalSerial)
 	r.AdvisoryLocks.restoreTransactionCounts(target.advisoryLocks)

@@ -42,7 +42,11 @@ func (r *Runner) Commit() error {
 
 // commitEffects makes the transaction's writes durable, and its settings and temporary objects the session's.
 func (r *Runner) commitEffects() error {
-	if err := r.CheckUsable(); err != nil {
+	if t := &r.transaction; t.writeState == writesAwaitReplay && t.hasNothingToReplay {
+		// Its results hold at its earlier snapshot, and the savepoint has restored the session's state.
+		r.Session.commitChanges()
+		return nil
+	} else if err := r.CheckUsable(); err != nil {
 		return err
 	}
 	if t := &r.transaction; r.storage.Txn != nil && t.hasQueried {

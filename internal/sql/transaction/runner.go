@@ -163,6 +163,8 @@ type transaction struct {
 	isInitiallyReadOnly bool
 	// isEnding is set during COMMIT and ROLLBACK, whose errors end the transaction even in a block.
 	isEnding bool
+	// hasNothingToReplay is set, in writesAwaitReplay, if the block has rolled back to a savepoint before which it has only read.
+	hasNothingToReplay bool
 	// isCommitting is set once the commit has been sent, after which an error needs no verification.
 	isCommitting bool
 	// commitError, if set, is the answer to COMMIT even in a failed block. The client has been given reason to believe that
