@@ -91,6 +91,10 @@ type Lifecycle interface {
 	// SetSchemaVersion replaces TxnOptions.SchemaVersion after ErrSchemaChanged. The caller has verified that the
 	// objects used by earlier statements are unchanged.
 	SetSchemaVersion(version Version)
+	// WatchSchema makes the next read of a transaction without a schema version compare version, unless that is zero, with the latest.
+	// IsWatchedSchemaConfirmed then reports whether it has found them equal.
+	WatchSchema(version Version)
+	IsWatchedSchemaConfirmed() bool
 	// DescribeStatement precedes each SQL statement, of which there may be several per StartStatement.
 	DescribeStatement(statement Statement)
 	// ExpireConfirmation makes the next read from a cache, and ConfirmDatabase, ask home again. With ConfirmStatement, so does Check.

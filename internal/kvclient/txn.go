@@ -18,6 +18,7 @@ type txn struct {
 	database      *database
 	meter         *admission.Meter
 	schemaVersion kv.Version
+	schemaWatch   schemaWatch
 	// isShared is set once another goroutine may refer to the transaction.
 	isShared bool
 
@@ -127,6 +128,9 @@ func (d *database) Begin(options kv.TxnOptions) kv.Txn {
 
 // call sends one of the transaction's requests, and waits for what is in its way. It returns statuses unconverted.
 func (t *txn) call(ctx context.Context, clusterKey []byte, request *message.Request, response *message.Response) error {
+	if t.shouldWatchSchema(clusterKey, request) {
+		return t.callWithSchemaWatch(ctx, clusterKey, request, response)
+	}
 	wait := lockWait{txn: t}
 	request.LockTimeout = t.locks.timeout
 	if t.locks.timeout > 0 {

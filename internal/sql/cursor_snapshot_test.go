@@ -5,6 +5,7 @@ import (
 	"sync"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -115,4 +116,38 @@ func TestCursorsBesideTransfersAreSerializable(t *testing.T) {
 		transfers.Wait()
 		require.Equal(t, "{300,100,100,-100}", reader.Run("SELECT array_agg(balance ORDER BY id) FROM account"))
 	})
+}
+
+func TestSyncStartsABoundPortal(t *testing.T) {
+	reader, migrator := startMigration(t, "")
+	reader.Run("BEGIN")
+	frontend := reader.Frontend()
+	frontend.Send(&pgproto3.Parse{Query: "SELECT count(*) FROM live"})
+	frontend.Send(&pgproto3.Bind{DestinationPortal: "bound"})
+	frontend.Send(&pgproto3.Sync{})
+	require.NoError(t, frontend.Flush())
+	for _, expected := range []pgproto3.BackendMessage{&pgproto3.ParseComplete{}, &pgproto3.BindComplete{}, &pgproto3.ReadyForQuery{TxStatus: 'T'}} {
+		received, err := reader.ReceiveMessage(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, received)
+	}
+	migrator.Run("TRUNCATE live")
+	require.Equal(t, "100", reader.Run("FETCH bound"))
+}
+
+func TestCursorOverSQLFunctionRefusesReplacedRows(t *testing.T) {
+	const schema = `CREATE FUNCTION list_ids() RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT id FROM live';
+		CREATE FUNCTION list_nested_ids() RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT * FROM list_ids()'`
+	app, _ := startMigration(t, schema)
+	for change, expected := range map[string]string{
+		"TRUNCATE live": "55006", "ALTER TABLE live RENAME TO old; CREATE TABLE live (id int)": "55006",
+		"ALTER TABLE live RENAME id TO old_id; ALTER TABLE live RENAME n TO id": "55006", "CREATE TABLE unrelated ()": "5050",
+		"ALTER TABLE live ADD note text": "5050",
+	} {
+		for _, function := range []string{"list_ids", "list_nested_ids"} {
+			app.Run("BEGIN; DECLARE total CURSOR FOR SELECT sum(id) FROM " + function + "() id; " + change)
+			require.Equal(t, expected, queryValueOrCode(t, app, "FETCH total"), "%s, %s", function, change)
+			app.Run("ROLLBACK")
+		}
+	}
 }

@@ -113,7 +113,7 @@ func (s *Session) StartBatch() { s.runner.SetScope(transaction.ScopeBatch) }
 func (s *Session) Sync() error {
 	defer s.stopStatementTimer()
 	if s.runner.IsBlock() {
-		return nil
+		return s.startBoundQueries(nil)
 	} else if !s.runner.IsStarted() {
 		s.executor.Portals.DiscardTransactionPortals() // Bind starts no transaction.
 		return nil
@@ -134,12 +134,19 @@ func (s *Session) Execute(portalName string, options ExecuteOptions) error {
 	return s.executePortal(executed, options, time.Time{})
 }
 
+// startBoundQueries starts the result of command.Executor.TakeBoundQueries.
+func (s *Session) startBoundQueries(next *portal.Portal) error {
+	bound := s.executor.TakeBoundQueries(next)
+	if len(bound) == 0 {
+		return nil
+	}
+	return s.runAction(func() error { return s.executor.StartBoundQueries(bound) })
+}
+
 // executePortal runs p. queryTime is the statement_timestamp() of a script's statements, and zero for the current time.
 func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions, queryTime time.Time) (err error) {
-	if bound := s.executor.TakeBoundQueries(p); len(bound) > 0 {
-		if err := s.runAction(func() error { return s.executor.StartBoundQueries(bound) }); err != nil {
-			return err
-		}
+	if err := s.startBoundQueries(p); err != nil {
+		return err
 	}
 	startTime, startCost := time.Now(), s.meter.GetTotalCost()-s.repeatedCost
 	s.executor.ClientPortal = p

@@ -45,10 +45,59 @@ func (t *Table) mayHideRows(after *Table) bool {
 	} else if !after.RowSecurity {
 		return false
 	}
-	isIn := func(policy *Policy, table *Table) bool {
-		return slices.ContainsFunc(table.Policies, func(other *Policy) bool { return reflect.DeepEqual(policy, other) })
+	return !t.RowSecurity || !t.ForcesRowSecurity && after.ForcesRowSecurity || mayHideRowsByPolicy(t.Policies, after.Policies)
+}
+
+func mayHideRowsByPolicy(before, after []*Policy) bool {
+	isIn := func(policy *Policy, policies []*Policy) bool {
+		return slices.ContainsFunc(policies, func(other *Policy) bool { return reflect.DeepEqual(policy, other) })
 	}
-	return !t.RowSecurity || !t.ForcesRowSecurity && after.ForcesRowSecurity ||
-		slices.ContainsFunc(t.Policies, func(policy *Policy) bool { return !isIn(policy, after) }) ||
-		slices.ContainsFunc(after.Policies, func(policy *Policy) bool { return policy.Restrictive && !isIn(policy, t) })
+	return slices.ContainsFunc(before, func(policy *Policy) bool { return !isIn(policy, after) }) ||
+		slices.ContainsFunc(after, func(policy *Policy) bool { return policy.Restrictive && !isIn(policy, before) })
+}
+
+// LosesReadPrivilege reports whether roleOID has a privilege that a query can need on object, and lacks it in changed. A
+// dropped object loses none.
+func (c *Catalog) LosesReadPrivilege(changed *Catalog, roleOID OID, object Object) bool {
+	after := changed.GetObject(object.GetHeader().OID)
+	if after == nil {
+		return false
+	}
+	isLost := func(privilege Privileges) bool {
+		return c.HasPrivilege(roleOID, object, privilege) && !changed.HasPrivilege(roleOID, after, privilege)
+	}
+	table, isTable := object.(*Table)
+	if !isTable || table.IsType() {
+		return slices.ContainsFunc([]Privileges{PrivilegeSelect, PrivilegeUsage, PrivilegeExecute}, isLost)
+	}
+	return slices.ContainsFunc(table.Columns, func(column Column) bool {
+		return c.HasColumnPrivilege(roleOID, table, PrivilegeSelect, column.ID) && !changed.HasColumnPrivilege(roleOID, after.(*Table), PrivilegeSelect, column.ID)
+	})
+}
+
+// MayLoseRows reports whether a query of roleOID may see fewer rows of table under the policies and view options of changed.
+func (c *Catalog) MayLoseRows(changed *Catalog, roleOID OID, table *Table) bool {
+	after, access := changed.GetTable(table.OID), Access{RoleOID: roleOID}
+	if after == nil {
+		return false
+	} else if table.Primary == nil {
+		return table.GetOwner() != after.GetOwner() || table.mayHideRows(after)
+	}
+	return changed.EnforcesPolicies(access, after) && (!c.EnforcesPolicies(access, table) ||
+		mayHideRowsByPolicy(c.ListPolicies(roleOID, table, "select"), changed.ListPolicies(roleOID, after, "select")))
+}
+
+// DiffersOnlyInAccess reports whether changed has only other roles, and other privileges and policies of relations. It then
+// describes the stored rows of c too.
+func (c *Catalog) DiffersOnlyInAccess(changed *Catalog) bool {
+	return !slices.ContainsFunc(Diff(c, changed), func(change Record) bool {
+		before, after := c.GetTable(change.OID), changed.GetTable(change.OID)
+		if before == nil || after == nil {
+			isObject := c.GetObject(change.OID) != nil || changed.GetObject(change.OID) != nil
+			return isObject && c.GetRole(change.OID) == nil && changed.GetRole(change.OID) == nil
+		}
+		expected := *before
+		expected.ACLs, expected.Policies, expected.RowSecurity, expected.ForcesRowSecurity = after.ACLs, after.Policies, after.RowSecurity, after.ForcesRowSecurity
+		return encodeObject(&expected) != after.record
+	})
 }

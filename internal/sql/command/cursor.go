@@ -156,8 +156,9 @@ func (e *Executor) recordSettingRead(name string) {
 }
 
 // TakeBoundQueries returns the portals that must start before next runs, since a query sees its transaction as of Bind.
+// next is nil for a Sync within a block.
 func (e *Executor) TakeBoundQueries(next *portal.Portal) []*portal.Portal {
-	if next.Statement.CanEndFailure() || next.Statement.IsBegin() || e.Runner.CheckNotFailed() != nil {
+	if next != nil && (next.Statement.CanEndFailure() || next.Statement.IsBegin()) || e.Runner.CheckNotFailed() != nil {
 		return nil
 	}
 	return e.Portals.TakeUnstarted(next)

@@ -234,16 +234,18 @@ func (e *Executor) verifyDescription(prepared *portal.Prepared, source *compiler
 	inferredTypes []*types.Type, canWait bool,
 ) error {
 	isVerified, err := e.checkMigrations(compiled, canWait)
-	if err != nil {
-		return err
+	if err == nil {
+		if err = e.Runner.Verifier.CheckLatestSchema(); source.IsExemptQuery() && e.Runner.Verifier.IsRefusalHarmless(err) {
+			err = nil
+		}
 	}
-	if err := e.Runner.Verifier.CheckLatestSchema(); err != nil && (!source.IsExemptQuery() || !e.Runner.Verifier.IsRefusalHarmless(err)) {
-		return err
-	}
-	if isVerified {
+	if err != nil && (compiled == nil || !compiled.ModifiesData) {
+		// A block that keeps the schema of its snapshot describes as it executes, and fixes no parameter types.
+		return e.Runner.CheckKeptDescription(err)
+	} else if err == nil && isVerified {
 		prepared.RecordVerifiedTypes(inferredTypes)
 	}
-	return nil
+	return err
 }
 
 // DescribePortal returns the result of a portal, under the latest catalog.

@@ -60,6 +60,8 @@ type Environment struct {
 	domains     domainCache
 	writeCounts writeCounts
 	calls       callCounters
+	// inliningCatalog is the startCatalog of the calling query during startInlinedCall, and otherwise nil.
+	inliningCatalog *catalog.Catalog
 	// caller is nil, or the innermost running execution that can call routines.
 	caller *execution
 	// callBatch is nil unless routines are being called speculatively.

@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -98,7 +99,7 @@ func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	e.environment, e.context, e.meter = environment, &environment.Context, environment.Meter
 	e.literalLocation, e.literalTime = environment.Location, environment.TransactionTime
 	e.startRoleOID, e.startPath, e.literalPath = environment.Access.RoleOID, environment.SearchPath, environment.SearchPath
-	e.startCatalog = environment.Catalog
+	e.startCatalog = cmp.Or(environment.inliningCatalog, environment.Catalog)
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
 	}

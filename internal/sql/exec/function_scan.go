@@ -119,7 +119,7 @@ func (f *tableFunction) open() error {
 		if err := e.authorizeCall(call); err != nil {
 			return err
 		}
-		if f.isInlinableSite && e.needsStartIdentity(call) {
+		if f.isInlinableSite && (e.needsStartIdentity(call) || e.needsStartCatalog(call)) {
 			f.suspended, err = e.startInlinedCall(call, args)
 		} else {
 			f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList || f.isStreamed)

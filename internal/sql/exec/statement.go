@@ -65,6 +65,8 @@ func (s *Statement) Start(environment *Environment, parameters []types.Datum) (*
 	}
 	if err := s.checkViewAccess(environment); err != nil {
 		return nil, err
+	} else if err := s.checkInlinedTables(environment.inliningCatalog); err != nil {
+		return nil, err
 	}
 	chosen, token, err := s.choosePlan(environment, parameters)
 	if err != nil {

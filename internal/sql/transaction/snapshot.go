@@ -56,7 +56,8 @@ func (t *storageTxn) canPinSnapshot() bool {
 }
 
 func (t *storageTxn) pinSnapshot() {
-	t.isPinned = true
+	// Home has just verified the catalog.
+	t.isPinned, t.runner.Verifier.latestSchema = true, t.runner.Session.schema
 	t.SetSchemaVersion(0)
 }
 
@@ -86,11 +87,21 @@ func (r *Runner) TakeCursorSnapshot() error {
 	return r.storage.readUnusedKey()
 }
 
-// checkAsReader is Verifier.Check for a query or a cursor. If a block that has only read meets a newer schema, a read decides whether it
-// follows that, or keeps the schema of its snapshot because it has lost its locks.
-func (r *Runner) checkAsReader() error {
-	err := r.Verifier.Check()
-	if !errors.Is(err, kv.ErrSchemaChanged) || !r.storage.isInteractive || !r.storage.hasRead || !r.HasOnlyRead() {
+// checkAsReader is Verifier.Check for a query or a cursor.
+func (r *Runner) checkAsReader() error { return r.checkKeptSchema(r.Verifier.Check()) }
+
+// CheckKeptDescription is checkKeptSchema for a description, which must choose its schema as a new statement does.
+func (r *Runner) CheckKeptDescription(err error) error {
+	if errors.Is(err, kv.ErrSchemaChanged) {
+		r.storage.DescribeStatement(r.storage.statement)
+	}
+	return r.checkKeptSchema(err)
+}
+
+// checkKeptSchema returns err, the result of a verification, unless a block that has only read has met a newer schema. A read then decides
+// whether it follows that, or keeps the schema of its snapshot because it has lost its locks.
+func (r *Runner) checkKeptSchema(err error) error {
+	if !errors.Is(err, kv.ErrSchemaChanged) || errors.Is(err, errAccessChanged) || !r.storage.isInteractive || !r.storage.hasRead || !r.HasOnlyRead() {
 		return err
 	} else if err := r.storage.readUnusedKey(); err != nil {
 		return err

@@ -4,6 +4,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
+	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -15,15 +16,18 @@ type Verifier struct {
 	needsLatestSchema bool
 	// hasReadRoles is set from RecordRoleRead until the next statement.
 	hasReadRoles bool
+	// latestSchema is nil until checkLatestAccess has fetched it for the running statement.
+	latestSchema *schema.Snapshot
 }
 
 // expireConfirmation precedes each execution of a client's statement, and follows the arrival of messages. What home has confirmed
 // earlier may precede a change that has been acknowledged since.
 func (v *Verifier) expireConfirmation() {
 	r := v.runner
-	v.hasReadRoles = false
+	v.hasReadRoles, v.latestSchema = false, nil
 	if r.storage.Txn != nil {
 		r.storage.ExpireConfirmation(kv.ConfirmStatement)
+		r.storage.watchSchema()
 		r.retryScope.startRoundTripCount = r.storage.GetRoundTripCount()
 	}
 }
@@ -76,6 +80,9 @@ func (v *Verifier) Check() error {
 	}
 	if err == nil && r.execution != executingBatch {
 		err = r.storage.ConfirmDatabase(r.environment.StatementContext)
+	}
+	if err == nil {
+		err = v.checkLatestAccess()
 	}
 	if err == nil {
 		r.retryScope.check = checkComplete

@@ -1,0 +1,74 @@
+package sql_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/sqltest"
+)
+
+const analystSchema = `CREATE ROLE analyst; CREATE ROLE team; CREATE ROLE visitor; GRANT analyst, team TO CURRENT_USER; GRANT team TO analyst;
+	CREATE TABLE other (id int); GRANT SELECT ON live TO team, visitor; GRANT SELECT ON other TO analyst;
+	CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT count(*) FROM live'`
+
+// queryValueOrCode returns the first value of query's last result, or its SQLSTATE.
+func queryValueOrCode(t *testing.T, connection *sqltest.Connection, query string) string {
+	results, err := connection.Exec(t.Context(), query).ReadAll()
+	if err != nil {
+		return sqltest.GetCode(err)
+	}
+	return string(results[len(results)-1].Rows[0][0])
+}
+
+func TestReadOnlyBlockObeysLaterReductionsOfAccess(t *testing.T) {
+	const addPolicy = "ALTER TABLE live ENABLE ROW LEVEL SECURITY; CREATE POLICY first_rows ON live USING (id <= 2)"
+	for change, expected := range map[string]string{
+		"REVOKE SELECT ON live FROM team":                    "42501",
+		"REVOKE team FROM analyst":                           "42501",
+		"REVOKE analyst FROM CURRENT_USER":                   "42501",
+		"REVOKE USAGE ON SCHEMA public FROM PUBLIC":          "42501",
+		"REVOKE EXECUTE ON FUNCTION count_rows FROM PUBLIC":  "42501",
+		"REVOKE SELECT ON live FROM team; DROP TABLE other":  "42501",
+		"DELETE FROM live WHERE id = 1; " + addPolicy:        "2",
+		"CREATE INDEX ON live (n); " + addPolicy:             "40001",
+		"REVOKE SELECT ON live FROM visitor; TRUNCATE live":  "100",
+		"REVOKE SELECT ON other FROM analyst; TRUNCATE live": "100",
+		"DROP TABLE live":                                    "100",
+	} {
+		t.Run(change, func(t *testing.T) {
+			t.Parallel()
+			reader, owner := startMigration(t, analystSchema)
+			require.Equal(t, "100", reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; SELECT count_rows()"))
+			owner.Run(change)
+			require.Equal(t, expected, queryValueOrCode(t, reader, "SELECT count_rows()"))
+		})
+	}
+}
+
+func TestBlockWithoutLocksObeysALaterRevocation(t *testing.T) {
+	reader, owner := startMigration(t, analystSchema)
+	reader.Run("BEGIN; SET LOCAL ROLE analyst; TABLE live")
+	owner.Run("UPDATE live SET n = 8; REVOKE SELECT ON live FROM team")
+	require.Equal(t, "42501", reader.TryRun("TABLE live"))
+}
+
+func TestOwnersReadOnlyBlockOutlivesReductionsOfAccess(t *testing.T) {
+	reader, owner := startMigration(t, "")
+	reader.Run("BEGIN READ ONLY; SELECT 1")
+	owner.Run("ALTER TABLE live ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY, ADD note text")
+	require.Equal(t, "100", reader.Run("SELECT count(*) FROM live"))
+}
+
+func TestDescriptionKeepsTheSchemaOfItsBlock(t *testing.T) {
+	for query, expectedColumnCount := range map[string]int{"SELECT now()": 1, "SELECT * FROM live WHERE n = $1": 2, "COMMIT": 0} {
+		reader, migrator := startMigration(t, "")
+		reader.Run("BEGIN; TABLE live")
+		migrator.Run("ALTER TABLE live ADD color text")
+		description, err := reader.Prepare(t.Context(), "described", query, nil)
+		require.NoError(t, err, query)
+		assert.Len(t, description.Fields, expectedColumnCount, query)
+		assert.Equal(t, "40001", reader.TryRun("INSERT INTO live VALUES (0)"), query)
+	}
+}

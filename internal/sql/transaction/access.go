@@ -1,0 +1,116 @@
+package transaction
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/schema"
+	"github.com/baltra/baltradb/internal/sql/settings"
+	"github.com/baltra/baltradb/internal/sqlstate"
+)
+
+// A block without locks can keep the catalog of its snapshot, so storage does not report a later REVOKE or policy to it. Its
+// statements are therefore compared with the latest catalog too. The owner's are exempt, so that its dump outlives any DDL.
+
+// errAccessChanged restarts the retry scope at its snapshot, under Verifier.latestSchema.
+var errAccessChanged = fmt.Errorf("the privileges or policies have changed: %w", kv.ErrSchemaChanged)
+
+// checkLatestAccess fails if the session has lost access to an object that such a block has used.
+func (v *Verifier) checkLatestAccess() (err error) {
+	r := v.runner
+	keepsCatalog := r.storage.isPinned || r.storage.isInteractive && r.storage.hasRead && !r.storage.LocksReads()
+	isOwner := r.Session.GetLoginRole() == catalog.UserRoleOID && r.environment.Access.RoleOID == catalog.UserRoleOID
+	if !keepsCatalog || isOwner || r.execution != executingForClient || r.storage.IsWatchedSchemaConfirmed() {
+		return nil
+	}
+	if v.latestSchema == nil {
+		if v.latestSchema, err = r.storage.probeLatestSchema(); err != nil {
+			return err
+		}
+	}
+	kept, latest := r.Session.schema.Catalog, v.latestSchema.Catalog
+	if v.latestSchema.Version <= r.Session.schema.Version {
+		return nil
+	}
+	err = r.compareAccess(kept, latest)
+	if err != nil && r.storage.isPinned && !r.storage.mayHaveWrites && r.retryScope.isRetryable() && kept.DiffersOnlyInAccess(latest) {
+		return errAccessChanged
+	}
+	return err
+}
+
+// watchSchema spares the next checkLatestAccess its request while the catalog of a READ ONLY block is the latest.
+func (t *storageTxn) watchSchema() {
+	var version kv.Version
+	if kept := t.runner.Session.schema; t.isPinned && kept.Version == t.runner.database.Schemas.GetLatest().Version {
+		version = kept.Version
+	}
+	t.WatchSchema(version)
+}
+
+// probeLatestSchema is fetchLatestSchema without the queue of the schema cache, unless that cache is outdated.
+func (t *storageTxn) probeLatestSchema() (*schema.Snapshot, error) {
+	r := t.runner
+	cached, probe := r.database.Schemas.GetLatest(), t.beginProbe()
+	defer probe.Rollback()
+	probe.SetSchemaVersion(cached.Version)
+	if err := probe.Check(r.environment.StatementContext); !errors.Is(err, kv.ErrSchemaChanged) {
+		return cached, err
+	}
+	return r.Session.fetchLatestSchema(r.environment.StatementContext)
+}
+
+// compareAccess returns 42501 if latest lacks the session's role, or a privilege on a used object, and 40001 if it may hide
+// a used table's rows. Views and functions can use the access of their owners.
+func (r *Runner) compareAccess(kept, latest *catalog.Catalog) error {
+	values, roleNames := r.Session.current.settings, catalog.RoleNames{Catalog: latest, DatabaseName: r.database.Name}
+	if values.SessionUserName != "" {
+		if _, err := roleNames.ResolveSettableRole(r.Session.GetLoginRole(), values.SessionUserName); err != nil {
+			return err
+		}
+	}
+	if values.RoleName != settings.NoRole {
+		if _, err := roleNames.ResolveSettableRole(r.Session.GetSessionRole(), values.RoleName); err != nil {
+			return err
+		}
+	}
+	var objects []catalog.Object
+	roleOIDs := []catalog.OID{r.environment.Access.RoleOID}
+	for _, oid := range r.catalogReads.oids {
+		object := kept.GetObject(oid)
+		if oid < catalog.FirstUserOID || object == nil {
+			continue
+		}
+		objects = append(objects, object)
+		if parent := kept.GetSchema(object.GetHeader().SchemaOID); parent != nil && !slices.Contains(objects, catalog.Object(parent)) {
+			objects = append(objects, parent)
+		}
+		if ownerOID := object.GetHeader().GetOwner(); usesOwnerAccess(object) && !slices.Contains(roleOIDs, ownerOID) {
+			roleOIDs = append(roleOIDs, ownerOID)
+		}
+	}
+	for _, roleOID := range roleOIDs {
+		for _, object := range objects {
+			if err := r.meter.Step(stepsPerAccessComparison); err != nil {
+				return err
+			} else if kept.LosesReadPrivilege(latest, roleOID, object) {
+				return catalog.NewPermissionError(object).WithDetail("A privilege has been revoked since this transaction's first query.")
+			} else if table, isTable := object.(*catalog.Table); isTable && kept.MayLoseRows(latest, roleOID, table) {
+				return sqlstate.Errorf(sqlstate.SerializationFailure, `the row security of "%s" has changed since this transaction's first query`, table.Name).
+					WithHint("The transaction might succeed if retried.")
+			}
+		}
+	}
+	return nil
+}
+
+const stepsPerAccessComparison = 32
+
+func usesOwnerAccess(object catalog.Object) bool {
+	function, isFunction := object.(*catalog.Function)
+	table, isTable := object.(*catalog.Table)
+	return isFunction && function.SecurityDefiner || isTable && table.Primary == nil && table.Query != ""
+}
