@@ -8,7 +8,7 @@ import (
 )
 
 func TestCommittingRoutineFollowsDDLOnItsTables(t *testing.T) {
-	for _, statement := range []string{"UPDATE live SET n = 8 WHERE id = 1", "PERFORM FROM live", "EXECUTE $$DELETE FROM live$$", "INSERT INTO live VALUES (0)"} {
+	for _, statement := range []string{"UPDATE live SET n = 8 WHERE id = 1", "PERFORM FROM live", "PERFORM FROM pg_class", "EXECUTE $$DELETE FROM live$$", "INSERT INTO live VALUES (0)"} {
 		t.Run(statement, func(t *testing.T) {
 			t.Parallel()
 			app, migrator := startMigration(t, "")

@@ -14,9 +14,12 @@ of a query of several statements is canceled. Replaying at `ROLLBACK TO` was rej
 
 **Cost.** Until the resumed replay the block holds only its advisory locks, so it can still diverge and give `40001`: one `COMMIT` in 52,367 random transactions did after the fix, and one more, probably by the sibling. A tester's load with cancellations had 5 in 13,600. The replay counts toward the `statement_timeout` of the statement that starts it.
 
-**Open.** test/bugs/clients/commit_after_interrupted_replay_gets_40001 shows that error, and is expected to fail. Once a row that the client has seen has changed, no serial order has the block's writes. Preventing the change would need the locks of
-statements that the replay has not reached, and a deadlock's victim must release exactly those. Finishing the replay before the `57014` would ignore the timeout. Neither was tried.
-A block without writes could commit at its old snapshot, but the replay has also rewound its settings and other session state, which only its end restores.
+**A block without writes** commits without the replay: its results hold at its earlier snapshot, and `ROLLBACK TO` has restored the session's state.
+`TestBlockWithoutWritesCommitsAfterAnInterruptedReplay` and test/bugs/clients/commit_after_interrupted_replay_gets_40001 show it.
+
+**Open.** The next query, or the `COMMIT` of a block with writes, still gets that error (test/bugs/clients/query_after_interrupted_replay_gets_40001, which is expected to fail). The replay has discarded the snapshot at which the query could read.
+Once a row that the client has seen has changed, no serial order has the block's writes. Preventing the change would need the locks of statements that the replay has not reached, and a deadlock's victim must release exactly those.
+Finishing the replay before the `57014` would ignore the timeout. Neither was tried.
 
 **What remains.** The block is lost as before if it has a suspended portal, which the replay may have rewound, or if a second retry of several statements has replaced them in the record.
 

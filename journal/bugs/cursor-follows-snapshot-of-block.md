@@ -21,6 +21,12 @@ Its cost is that a query of the catalog in such a block shows the schema of its 
 **Tests.** `TestQueryWithoutReadOutlivesDDL`, test/bugs/history/query_without_read_gets_40001_after_ddl, `TestRestartedDeclarationTakesASnapshot`, test/bugs/history/declare_after_earlier_ddl_takes_no_snapshot, `TestFirstFetchOutlivesDDL`, `TestLaterFetchOutlivesDDL`, test/bugs/history/ddl_passes_declared_cursor, `TestDeclarationsOfTwoBlocksLockNoCommonKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
 test/bugs/transactions/blocks_with_generated_cursor_names_run_serially and test/bugs/clients/query_beside_cursor_misses_acknowledged_commit.
 
+**Fix for a bound portal.** It had neither a snapshot nor a lock, so it had no rows after another session's `TRUNCATE`. A `Sync` within a block now starts it as a cursor, and its block can no longer be replayed.
+Tests: `TestSyncStartsABoundPortal` and test/bugs/clients/bound_portal_sees_later_commits.
+
+**Fix for a description.** It needed the latest schema, and so a replay. That of a query or a utility statement now chooses its schema as a query does. Under an older one it fixes no parameter types, as in a `READ ONLY` block.
+Tests: `TestDescriptionKeepsTheSchemaOfItsBlock` and test/bugs/history/description_gets_40001_after_ddl.
+
 ## Open
 
 Outside a `READ ONLY` block, a cursor follows the block's advancing snapshot. The result is serializable, but not PostgreSQL's. The expected failures
@@ -30,9 +36,3 @@ A block's other queries and its commit use the latest version, so its cursor can
 whole tables or computing the whole result. Neither has been implemented: the first fails batch jobs on a busy table, and the second stops that table's writers until the job ends.
 
 Reading the cursor at the version of `DECLARE` while the block has only read was considered too. Once an unread row has changed, the block could neither write nor see later commits, which is why 2df3b49e was undone.
-
-A portal that is only bound has neither a snapshot nor a lock, so it gives the result of a query that starts at its first Execute: no rows after another session's `TRUNCATE`, which PostgreSQL makes wait.
-The expected failure is test/bugs/clients/bound_portal_sees_later_commits. Starting it at the next Sync would hide DDL, but not other commits, and its block could no longer be replayed. That was not tried.
-
-The description of a statement still needs the latest schema, so it gets `40001` if the block's replay fails (test/bugs/history/description_gets_40001_after_ddl).
-A description is final, and one under the block's older schema could fix outdated types for the session. No fix has been tried.

@@ -14,11 +14,20 @@ An error of class `42` or `3F000` becomes `40001` if its verification adopts a c
 **Tests.** `TestStatementWithoutRetryOutlivesUnrelatedDDL`, `TestCommittingRoutineSeesAcknowledgedDDL`, `TestCommittingRoutineReportsNoExistingTableAsMissing`,
 test/bugs/clients/committing_routine_fails_after_unrelated_ddl and fetch_fails_during_unrelated_ddl.
 
+## DDL on the routine's own tables
+
+**How it showed.** The routine got `40001` after `ADD COLUMN` on its table, and `CREATE INDEX` got `40001` beside it.
+
+**Cause.** A statement was planned before storage reported the change, and only a client's whole statement can restart. An insert took its table lock only with a later request, which could deadlock with `CREATE INDEX`. The victim is the transaction that can run again.
+
+**Fix.** After the first `COMMIT`, a statement first locks the tables that its transaction has not used, adopts the catalog, and is planned again if that has changed (`LockRoutineTables`).
+
+**Cost.** One round trip for each such statement.
+
+**Tests.** `TestCommittingRoutineFollowsDDLOnItsTables`, `TestCommittingRoutineLocksTheTableOfAnInsert`, test/bugs/clients/committing_routine_fails_after_ddl_on_its_table and create_index_fails_beside_committing_routine.
+
 ## Open
 
-| Expected failure in test/bugs/clients | Cause |
-| --- | --- |
-| committing_routine_fails_after_ddl_on_its_table | A statement of the routine is planned before storage reports the change, and only a client's whole statement can restart. Fetching the catalog at `COMMIT` would not help, because the DDL waits for that `COMMIT`. Any DDL has this effect on a transaction of the routine that runs DDL, reads the catalog or has caught an error. |
-| create_index_fails_beside_committing_routine | Not confirmed. A deadlock's victim is the transaction that can run again, so the DDL may lose to each of the routine's transactions until its 100 attempts end. |
-
-No fix was built for either. Both give an explicit error, and keep the routine's earlier commits.
+A transaction of the routine that starts with DDL has edited the catalog before its first request, and cannot adopt another. Other DDL since the routine's `COMMIT` gives `40001`
+(test/bugs/clients/committing_routine_with_ddl_fails_after_ddl, which is expected to fail). So does DDL in a read-only transaction of the routine, or on a function that its next statement calls.
+The error is explicit, and the routine's earlier commits stay.

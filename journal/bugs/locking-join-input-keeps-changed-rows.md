@@ -21,9 +21,10 @@ Another tester (a model) showed why: without that exception, an update of two jo
 
 **Documented difference.** An input that is not lateral still returns the changed rows. That is the result of PostgreSQL's merge join, as `TestSQL/query/locking_join_input` records, but not always that of its default plan.
 
-**Open.** The test for a repeated filter ignores the values, because the plan of a statement serves all its literals. So `priority > 5` on the target counts as repeated by `priority > 0` in the input, and the
-input then runs, and locks, for every outer row (test/bugs/sql/lateral_lock_ignores_selective_filter). b8828e1 locked only the target's rows. Requiring equal
-operands would refuse the more common claim that repeats `state = 'ready'`.
+**Different values.** `priority > 5` on the target counted as repeated by `priority > 0` in the input, which then ran, and locked, for every outer row (test/bugs/sql/lateral_lock_ignores_selective_filter).
+The constants must now be equal, and the literals of such a statement's `WHERE` no longer become parameters. It is planned for each set of them, and unequal ones have the `0A000` of any other filter.
+
+**Open.** A client's parameter still matches any value, because one plan serves all (test/bugs/sql/lateral_lock_ignores_selective_parameter). Requiring equal operands would refuse the more common claim that binds `state = $1` and `state = $2` to one value.
 
 **Cost.** A join with a lateral locking input runs row by row if the statement updates that table or calls a user's volatile function. The tester measured about 10 times the duration for
 a lateral lock for each queue. An input that is joined to the same row of the target needs no guard. The `0A000` also reaches some statements whose data gives one result in every plan,

@@ -6,6 +6,14 @@
 
 **Cause.** Privileges and policies are part of the catalog, which such a block keeps from its first query so that a dump outlives any DDL.
 
-**Open.** No fix has been tried. It would have to authorize each statement under the latest catalog while it reads under the old one. `pg_terminate_backend` ends such a block.
+**Sibling.** A block that has only read and has lost its locks keeps its catalog too.
 
-**Test.** The expected failure test/bugs/roles/read_only_block_keeps_revoked_access.
+**Fix.** Each statement of such a block compares the access of its role, and of the owners of its views and definer functions, with the latest catalog (`checkLatestAccess`). That covers the objects which the block has used so far.
+If some is lost, and only roles and the privileges and policies of relations have changed, a `READ ONLY` block runs the statement again under the latest catalog, at its snapshot.
+Otherwise it gets `42501` for a lost privilege or role, and `40001` for a policy. The owner's own statements are exempt, so its dump outlives any DDL.
+
+**Failed attempt.** A separate request for the latest schema doubled the round trips of a role's `READ ONLY` block. The statement's first read now carries the block's schema version, and is repeated without it if that is outdated.
+
+**Cost.** After any DDL, each later statement of an open block needs one more request under a role. The refusal also reaches a `FETCH`, and a statement that does not use the revoked object itself.
+
+**Tests.** `TestReadOnlyBlockObeysLaterReductionsOfAccess`, `TestBlockWithoutLocksObeysALaterRevocation`, `TestOwnersReadOnlyBlockOutlivesReductionsOfAccess` and test/bugs/roles/read_only_block_keeps_revoked_access.

@@ -35,7 +35,8 @@ A function that cannot be inlined runs after the sort, as in PostgreSQL's cursor
 
 **Leads without a case.** A `FOR` loop with `COMMIT` ignores its body's local setting. `has_table_privilege` stays stale after `REVOKE`.
 
-## Open
+## DDL before the first `FETCH`
 
-An inlinable function in `FROM` is planned at the first `FETCH`, so it sees the block's DDL since `DECLARE`: after `TRUNCATE` it has no rows. The expected failure is test/bugs/sql/cursor_over_sql_function_sees_later_ddl.
-Planning it under the catalog of `DECLARE` was rejected, and nothing else tried: `DECLARE` has not locked the function's tables, so another session may have replaced their storage.
+An inlinable function in `FROM` is planned at the first `FETCH`, so it saw the block's DDL since `DECLARE`: after `TRUNCATE` it had no rows. That `FETCH` now gets `55006` if one of the function's tables has other storage, another name or other columns, added ones aside.
+Planning it under the catalog of `DECLARE` was rejected: `DECLARE` has not locked those tables, so another session may have replaced their storage.
+Tests: `TestCursorOverSQLFunctionRefusesReplacedRows` and test/bugs/sql/cursor_over_sql_function_sees_later_ddl.

@@ -15,6 +15,7 @@ that a notice had shown, and lose an update. A block with a savepoint now discar
 **Cost.** One request before such an error, if there are notices. Without a leader, it delays the error by 1 s.
 
 **What remains.** The unsent notices are still discarded if an implicit transaction without locks has both read and written, and has a provisional read or an unchecked constraint. They are also discarded after an unverified earlier statement, if an object that the statement uses has changed, in a block with a savepoint, and, outside a routine that has committed, before a conflict or a resource error.
+The expected failure test/bugs/history/timeout_discards_notice_under_savepoint shows one of these.
 
 **Tests.** `TestTimeoutKeepsVerifiedNotices`, `TestTimeoutSendsNoNoticeOfAReplacedProcedure` and test/bugs/history/timeout_discards_notices_of_committed_batches.
 The cases timeout_discards_notice_after_update and timeout_discards_notice_after_unrelated_ddl cover a verified update and unrelated DDL.

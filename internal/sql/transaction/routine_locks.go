@@ -19,11 +19,15 @@ func (r *Runner) LockRoutineTables(statement *exec.Statement) error {
 	var targetSpans []keys.Span
 	hasNewTable := false
 	for _, table := range statement.Tables {
-		if table.OID < catalog.FirstUserOID || catalog.IsTemporary(table.OID) || slices.Contains(r.catalogReads.oids, table.OID) {
+		oid := table.OID
+		if oid < catalog.FirstUserOID {
+			oid = wholeCatalog
+		}
+		if catalog.IsTemporary(oid) || slices.Contains(r.catalogReads.oids, oid) {
 			continue
 		}
 		hasNewTable = true
-		r.storage.shareObject(table.OID)
+		r.storage.shareObject(oid)
 		if table.Primary != nil && slices.Contains(statement.TargetTables, table) {
 			targetSpans = append(targetSpans, keys.MakeIndexSpan(table.Primary.ID))
 		}

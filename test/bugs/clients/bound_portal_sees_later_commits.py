@@ -1,4 +1,4 @@
-"""In PostgreSQL, a portal has the snapshot and the table locks of its Bind. Here it has those of its first Execute (README.md).
+"""In PostgreSQL, a portal has the snapshot and the table locks of its Bind. Another session's TRUNCATE must not empty it.
 
 asyncpg's cursor() only binds. CONTROL=1 runs another statement of the block before the TRUNCATE, which starts the portal.
 """

@@ -1,4 +1,4 @@
-"""In a block that has only read `SELECT *`, the description of a new statement gets 40001 after another session's ADD COLUMN (README.md).
+"""In a block that has only read `SELECT *`, the description of a new statement gets 40001 after another session's ADD COLUMN.
 
 In PostgreSQL the DDL waits, and the block succeeds. A description is final, so it needs the latest schema, under which the block's
 replay gives another result. CONTROL=1 sends the statement as a simple query.

@@ -3,8 +3,7 @@
 After each change is acknowledged, the block still reads all five rows, and in the last variant even executes SET LOCAL ROLE.
 PostgreSQL 17 gives 42501, two rows and 42501. The rows are those of the block's snapshot, so no later write is exposed.
 
-Promise: docs/roles.md says that privileges and policies behave as in PostgreSQL 17, and lists no such difference.
-docs/sql.md says only that such a block keeps "the schema and the rows" of its first query.
+Promise: docs/roles.md says that privileges and policies behave as in PostgreSQL 17.
 Cause: privileges, policies and memberships are part of the catalog, which a READ ONLY block keeps from its first query.
 CONTROL=1 makes each change before the block begins.
 """

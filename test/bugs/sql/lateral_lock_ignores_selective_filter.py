@@ -1,6 +1,6 @@
 """Promise (docs/transactions.md): row locks are those of PostgreSQL. An UPDATE of two jobs must not wait for an unrelated job's lock.
 
-The target has `priority > 5` and the input `priority > 0`, which repeatsFilter takes for the same filter.
+The target has `priority > 5` and the input `priority > 0`, which repeatsFilter must not take for the same filter.
 PostgreSQL 17 and b8828e1 lock two jobs. CONTROL=1 writes the input's filter as `priority >= 1`.
 """
 import time
