@@ -124,6 +124,8 @@ type Call struct {
 	// column of type Result, which may be a row type.
 	Columns   []types.Field
 	Collation collation.Collation // Of the arguments; see WithCollation.
+	// IsAtomic forbids the called procedure to end the transaction.
+	IsAtomic bool
 	// Implementation receives the arguments as written. It is empty if the function has none.
 	Implementation
 

@@ -28,15 +28,18 @@ type fragment struct {
 	parameterCount int
 	// isCursor is plan.Options.IsCursor.
 	isCursor bool
-	cached   atomic.Pointer[query]
+	// isCallStatement is set for a CALL that is a statement of the body, and so can end the transaction.
+	isCallStatement bool
+	cached          atomic.Pointer[query]
 }
 
 // query is a planned statement, with the inputs that the plan is valid for.
 type query struct {
 	*exec.Statement
-	scalar     *exec.Scalar // Nil unless the statement is a plain expression.
-	rowType    *types.Type
-	memorySize int
+	scalar        *exec.Scalar // Nil unless the statement is a plain expression.
+	rowType       *types.Type
+	memorySize    int
+	procedureCall *builtins.Call // Nil unless the statement is CALL.
 
 	catalogHash catalog.Hash
 	searchPath  catalog.SearchPath
@@ -125,9 +128,13 @@ func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
 	}
 	options.ForbidParameters = true
 	var statement *exec.Statement
+	var procedureCall *builtins.Call
 	var err error
 	if call := node.GetCallStmt(); call != nil {
-		statement, err = compileCall(options, call, selectFields)
+		if statement, err = compileCall(options, call, selectFields); err == nil {
+			procedureCall = statement.Query.From.Functions[0].Expr.Call
+			procedureCall.IsAtomic = true
+		}
 	} else if show := node.GetVariableShowStmt(); show != nil {
 		statement, err = compileShow(options, show.Name)
 	} else {
@@ -138,7 +145,7 @@ func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
 	}
 	return &query{
 		Statement: statement, scalar: exec.NewScalar(statement), rowType: makeRowType(statement.Columns), memorySize: statement.GetMemorySize(),
-		catalogHash: options.Catalog.GetHash(), resultTypes: options.ResultTypes,
+		catalogHash: options.Catalog.GetHash(), resultTypes: options.ResultTypes, procedureCall: procedureCall,
 	}, nil
 }
 
@@ -263,6 +270,9 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 	if err != nil {
 		return nil, err
 	}
+	if source.isCallStatement {
+		planned.procedureCall.IsAtomic = false
+	}
 	planned.searchPath, planned.access = sessionPath, options.Access
 	planned.arraySlots, planned.retainedArraySlots = listArraySlots(planned.Statement)
 	for slot, parameterType := range planned.ParameterTypes {
@@ -276,6 +286,8 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 func (f *frame) checkVolatility(planned *query) error {
 	if planned.ModifiesData && f.program.function.Volatility != catalog.Volatile {
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "a data-modifying statement is not allowed in a non-volatile function")
+	} else if planned.procedureCall != nil && f.program.function.Volatility != catalog.Volatile {
+		return sqlstate.Errorf(sqlstate.FeatureNotSupported, "CALL is not allowed in a non-volatile function")
 	}
 	return nil
 }

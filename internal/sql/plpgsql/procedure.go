@@ -126,7 +126,7 @@ func makeCallAction(source *fragment, statement *pg.CallStmt) action {
 		}
 		var into *intoClause
 		if planned.ReturnsRows {
-			if into, err = f.findOutputArguments(source, statement, planned.Query.From.Functions[0].Expr.Call); err != nil {
+			if into, err = f.findOutputArguments(source, statement, planned.procedureCall); err != nil {
 				return jump{}, err
 			}
 		}

@@ -177,6 +177,10 @@ func (r *Runtime) callFunction(environment *exec.Environment, call *builtins.Cal
 	if function.ReturnType.Is(types.Trigger) {
 		return nil, sqlstate.Errorf(sqlstate.FeatureNotSupported, "trigger functions can only be called as triggers")
 	}
+	if call.IsAtomic {
+		r.atomicDepth++
+		defer func() { r.atomicDepth-- }()
+	}
 	return r.runFunction(environment, function, makeCallKey(function, call),
 		func() signature { return newSignature(environment.Catalog, describeRoutine(function), call) },
 		func(f *frame) (err error) {

@@ -35,11 +35,18 @@ func (p *bodyParser) parseSQLStatement() action {
 	var into *intoClause
 	var previous parser.Token
 	text, start := "", p.token.Start
-	for !p.isAt(";") {
-		if p.token.Kind == parser.TokenEnd {
+	// bodyDepth counts the open BEGIN ATOMIC of a created routine, and the CASE expressions within it.
+	for bodyDepth, isCreate := 0, p.isAt("create"); bodyDepth > 0 || !p.isAt(";"); {
+		switch {
+		case p.token.Kind == parser.TokenEnd:
 			p.failNear("syntax error")
+		case matches(previous, "as", "."): // A column's name can be any keyword.
+		case isCreate && p.isAt("atomic") && matches(previous, "begin"), bodyDepth > 0 && p.isAt("case"):
+			bodyDepth++
+		case bodyDepth > 0 && p.isAt("end"):
+			bodyDepth--
 		}
-		if !p.isAt("into") || matches(previous, "insert", "merge", "as", ".") {
+		if bodyDepth > 0 || !p.isAt("into") || matches(previous, "insert", "merge", "as", ".") {
 			previous = p.advance()
 			continue
 		}
@@ -52,8 +59,10 @@ func (p *bodyParser) parseSQLStatement() action {
 	}
 	source := p.parseSQL(text + p.text[start:max(start, p.consumedEnd)])
 	if call := source.node.GetCallStmt(); call != nil {
-		p.program.canEndTransaction = true
+		p.program.canEndTransaction, source.isCallStatement = true, true
 		return makeCallAction(source, call)
+	} else if source.node.GetDoStmt() != nil {
+		p.program.canEndTransaction = true
 	}
 	return func(f *frame) (jump, error) {
 		return jump{}, f.runInContext(source.text, func() error { return f.runStatement(source, into) })
@@ -321,6 +330,9 @@ func (p *bodyParser) parseExecute() action {
 
 func (f *frame) runDynamic(call dynamicCall, node *pg.Node, into *intoClause) error {
 	if !isPlannable(node) {
+		// As in PostgreSQL, a dynamic DO cannot end the transaction.
+		f.runtime.atomicDepth++
+		defer func() { f.runtime.atomicDepth-- }()
 		return f.runUtility(node, f.getDynamicArguments(call), into)
 	}
 	planned, err := f.planDynamic(call, node, false)
