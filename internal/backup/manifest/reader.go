@@ -34,11 +34,22 @@ type segmentCursor struct {
 	openedSegment
 	// loss is set once the segment has turned out to be missing or corrupt.
 	loss *loss
+	// isDeleted is set once its log has turned out to be deleted after its expiry.
+	isDeleted bool
+}
+
+// isDeletedLog reports whether the registry accounts for a log without listed segments.
+func isDeletedLog(ctx context.Context, bucket Bucket, log logID, listed []segment) (bool, error) {
+	if len(listed) > 0 {
+		return false, nil
+	}
+	registered, err := loadRegistry(ctx, bucket)
+	return err == nil && log.expiryTime <= registered.deletionHorizon, err
 }
 
 // readSegment calls read after the footer is loaded, and again if the segment has been replaced. It turns damage into c.loss.
 func (c *segmentCursor) readSegment(ctx context.Context, read func() error) (err error) {
-	for c.loss == nil {
+	for c.loss == nil && !c.isDeleted {
 		if c.LogFilter == nil {
 			err = c.loadFooter(ctx)
 		}
@@ -53,6 +64,11 @@ func (c *segmentCursor) readSegment(ctx context.Context, read func() error) (err
 			return listError
 		} else if index := slices.IndexFunc(listed, func(other segment) bool { return other.containsSegment(&c.segment) && !c.containsSegment(&other) }); index >= 0 {
 			c.openedSegment = openedSegment{segment: listed[index], bucket: c.bucket}
+		} else if isDeleted, err := isDeletedLog(ctx, c.bucket, c.log, listed); err != nil {
+			return err
+		} else if isDeleted {
+			// deleteLog has also deleted the empty replacement.
+			c.openedSegment, c.isDeleted = openedSegment{}, true
 		} else {
 			description := fmt.Sprintf("the manifest segment %s%08x.* is missing or corrupt", c.log.makeSegmentPrefix(), c.lastSequence)
 			c.loss = &loss{gapID: makeGapID(c.log, c.lastSequence), description: description, filter: c.filter}

@@ -87,3 +87,23 @@ func TestIdleWriterCreatesTheRegistryWithItsClusterVersion(t *testing.T) {
 		bucket.precedesRegistry = false
 	}
 }
+
+func TestReaderReportsOnlyAnUnexpiredLogThatDisappears(t *testing.T) {
+	for _, isExpired := range []bool{true, false} {
+		bucket := newMemoryBucket()
+		writer := bucket.newWriter()
+		appendEachName(t, writer, []string{"blog"})
+		bucket.now.Store(10 * testLogPeriod)
+		bucket.writeCheckpoint(t, fullCheckpoint, "shop")
+		reader, log := bucket.openReader(t, keys.DatabasesSpan), writer.log.id
+		if isExpired {
+			segments, err := listLog(t.Context(), bucket, log)
+			require.NoError(t, err)
+			require.NoError(t, deleteLog(t.Context(), bucket, log, segments))
+		}
+		maps.DeleteFunc(bucket.objects, func(key string, _ []byte) bool { return strings.Contains(key, log.String()) })
+		values, gaps := readValues(t, reader, keys.DatabasesSpan)
+		require.Equal(t, []string{"shop"}, values)
+		require.Equal(t, isExpired, len(gaps) == 0, gaps)
+	}
+}
