@@ -169,7 +169,10 @@ func (r *Reader) writeTombstones(ctx context.Context, name string, deletionTimes
 	defer timeout.Stop()
 	storeIDs, err := r.config.loadStoreIDs(ctx)
 	for id, deletionTime := range deletionTimes {
-		database, deletionTime := databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime())
+		database := databaseKey{name: name, id: id}
+		if err == nil {
+			deletionTime, err = r.config.boundDeletionTime(ctx, database, deletionTime)
+		}
 		if err == nil {
 			err = r.config.Store.writeTombstone(ctx, database, deletionTime)
 		}
