@@ -30,3 +30,11 @@ func TestUnreachableStoreStopsNoCommitWithARequiredUpload(t *testing.T) {
 	database.disconnectStore()
 	require.False(t, database.commitWithRequiredUpload())
 }
+
+func TestRequiredUploadWaitsForTheImageOfAGap(t *testing.T) {
+	t.Parallel()
+	database := newMeasuredDatabase(t)
+	database.flushChanges()
+	require.NoError(t, database.OpenChangeLog(database.name).MarkGap(t.Context()))
+	require.True(t, database.commitWithRequiredUpload())
+}

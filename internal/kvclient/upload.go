@@ -32,12 +32,12 @@ func (t *txn) RequireUpload() {
 	t.requiresUpload = t.database.client.config.Settings.IsActive(clusterconfig.RequiredUploadVersion)
 }
 
-// takePendingUpload follows a successful commit at version.
+// takePendingUpload follows a successful commit at version. That is zero without writes, so RequireUpload then covers the schema.
 func (t *txn) takePendingUpload(version kv.Version) kv.PendingUpload {
 	upload := kv.PendingUpload{Version: t.uploadVersion}
 	t.uploadVersion = 0
 	if t.requiresUpload {
-		return kv.PendingUpload{Version: max(upload.Version, version), IsRequired: true}
+		return kv.PendingUpload{Version: max(upload.Version, version, t.schemaVersion), IsRequired: true}
 	}
 	return upload
 }

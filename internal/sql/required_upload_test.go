@@ -75,6 +75,10 @@ func TestOnlyReductionsOfAccessWaitForTheBackup(t *testing.T) {
 	} {
 		connection.Run(step.text)
 		assert.Equal(t, step.expectedWait, counter.count.Swap(0) > 0, step.text)
+		if step.expectedWait {
+			failure := connection.TryRun(step.text)
+			assert.Equal(t, failure == "", counter.count.Swap(0) > 0, "repetition of %s: %s", step.text, failure)
+		}
 	}
 	counter.isUnavailable.Store(true)
 	assert.Equal(t, "40003", connection.TryRun("ALTER ROLE team PASSWORD 'unconfirmed'"))

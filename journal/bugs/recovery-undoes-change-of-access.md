@@ -25,10 +25,21 @@ It revokes nothing, so it does not wait. Nor do the end of a protection and a fi
 **Fix.** A schema change compares each changed object with its committed state (`Catalog.MayReduceAccess`). That covers roles, memberships, owners, privileges, row security, policies and the security options of views, whichever statement changes them.
 Such a commit, and one that sets an existing role's password, waits for its upload through `AwaitBackup`, with a new field of cluster version 6. If home does not answer that, the client gets `40003`.
 
-**Limit.** An unreachable store stops no commit, and a revocation is no exception. So the wait ends with success where every other wait for the backup does: if the backup is failing or has a gap, and at a cancellation.
+**Limit.** An unreachable store stops no commit, and a revocation is no exception. So the wait ends with success where every other wait for the backup does: if the backup is failing, and at a cancellation.
 A new body of a function or a view does not wait, even if it checks access.
 
 **Cost.** One upload for each such transaction. The median `REVOKE` took 33 to 51 ms with a local MinIO, and 0.6 s with 60 ms for each request, against 2 to 6 ms for a `GRANT`.
 The first after the store had fallen silent took 5.0 to 5.5 s, and the next ones did not wait. Grants, and changes of objects that the same transaction has created, do not wait.
 
 **Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, internal/backup/required_upload_test.go, test/bugs/operations/recover_revives_role_password.
+
+## Two acknowledgments without a wait
+
+An independent tester (a model) of the backup found both.
+
+**A repetition.** After an unknown outcome, the repeated `REVOKE` changed nothing, and so did not wait for the first attempt's upload. Now each kind of statement that can reduce access
+waits even without a change: for its commit, or in a transaction without writes for the last schema change. That costs one request if the backup has it. A repetition that fails, such as a second `DROP ROLE`, confirms no upload.
+
+**A gap.** After `range recover`, `awaitBackup` had no forecast, and returned at once. It now waits for the image that ends the gap. As with any lag, the backup counts as failing 2 minutes after the commit, so a longer image still lets the wait end.
+
+**Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, `TestRequiredUploadWaitsForTheImageOfAGap`, and in test/bugs/backup, repeated_revocation_precedes_upload and revocation_after_recovery_precedes_upload.

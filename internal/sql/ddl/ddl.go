@@ -79,10 +79,14 @@ func Execute(environment *exec.Environment, host Host, node *pg.Node) (Result, e
 // ExecuteWithArguments is Execute with the arguments of the query of CREATE TABLE AS.
 func ExecuteWithArguments(environment *exec.Environment, host Host, node *pg.Node, arguments exec.Arguments) (Result, error) {
 	tag, run := dispatch(node)
-	return execute(environment, host, tag, func(e *executor) error {
+	result, err := execute(environment, host, tag, func(e *executor) error {
 		e.arguments = arguments
 		return run(e)
 	})
+	if err == nil && !result.IsSchemaChanged && mayRepeatReduction(node) {
+		environment.Txn.RequireUpload()
+	}
+	return result, err
 }
 
 func execute(environment *exec.Environment, host Host, tag string, run handler) (Result, error) {

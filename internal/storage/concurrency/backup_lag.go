@@ -142,7 +142,12 @@ func (a *attempt) repeatAcknowledgmentHold() {
 func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
 	return a.withLock(func() error {
 		pendingVersion, forecast := a.view.backup.PendingVersion, a.forecastBackupLocked(unknownCommitSize)
-		// The forecast has no pendingTime without a store, or in a gap.
+		if listener := a.server.config.Backup; listener != nil && await.IsRequired && a.view.backup.HasGap {
+			// A gap has no forecast, and its start says nothing about the image that ends it. So the lag is the commit's own.
+			forecast.lag = time.Duration(max(0, a.server.history.Now()-await.Version)) * time.Microsecond
+			forecast.pendingTime = listener.GetWallTime().Add(-forecast.lag).UnixMicro()
+		}
+		// The forecast has no pendingTime without a store.
 		mustWait := forecast.isLate || await.IsRequired && forecast.pendingTime != 0
 		if pendingVersion == 0 || pendingVersion > await.Version || !mustWait {
 			return nil
