@@ -38,3 +38,12 @@ func TestRequiredUploadWaitsForTheImageOfAGap(t *testing.T) {
 	require.NoError(t, database.OpenChangeLog(database.name).MarkGap(t.Context()))
 	require.True(t, database.commitWithRequiredUpload())
 }
+
+func TestRequiredUploadOutlastsTheSuspicionOfAStall(t *testing.T) {
+	t.Parallel()
+	database := newMeasuredDatabase(t)
+	database.flushChanges()
+	database.commitRows(makeRows(8, 1, 1, "before the pause"))
+	database.config.Store.bucket.(*directoryBucket).recordStall()
+	require.True(t, database.commitWithRequiredUpload())
+}

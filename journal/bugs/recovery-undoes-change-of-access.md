@@ -29,17 +29,19 @@ Such a commit, and one that sets an existing role's password, waits for its uplo
 A new body of a function or a view does not wait, even if it checks access.
 
 **Cost.** One upload for each such transaction. The median `REVOKE` took 33 to 51 ms with a local MinIO, and 0.6 s with 60 ms for each request, against 2 to 6 ms for a `GRANT`.
-The first after the store had fallen silent took 5.0 to 5.5 s, and the next ones did not wait. Grants, and changes of objects that the same transaction has created, do not wait.
+The first after the store had fallen silent took 5.0 to 5.5 s, and the next ones wait 2 s, as below. Grants, and changes of objects that the same transaction has created, do not wait.
 
 **Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, internal/backup/required_upload_test.go, test/bugs/operations/recover_revives_role_password.
 
-## Two acknowledgments without a wait
+## Three acknowledgments without a wait
 
-An independent tester (a model) of the backup found both.
+An independent tester (a model) of the backup found them.
 
 **A repetition.** After an unknown outcome, the repeated `REVOKE` changed nothing, and so did not wait for the first attempt's upload. Now each kind of statement that can reduce access
 waits even without a change: for its commit, or in a transaction without writes for the last schema change. That costs one request if the backup has it. A repetition that fails, such as a second `DROP ROLE`, confirms no upload.
 
 **A gap.** After `range recover`, `awaitBackup` had no forecast, and returned at once. It now waits for the image that ends the gap. As with any lag, the backup counts as failing 2 minutes after the commit, so a longer image still lets the wait end.
 
-**Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, `TestRequiredUploadWaitsForTheImageOfAGap`, and in test/bugs/backup, repeated_revocation_precedes_upload and revocation_after_recovery_precedes_upload.
+**A pause.** A storage node took its own pause for a stall of the store. Now only a stall after the commit ends the wait, and nothing does in its first 2 s. That is the cost of each reduction during an outage.
+
+**Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, internal/backup/required_upload_test.go, and in test/bugs/backup, revocation_after_node_pause_precedes_upload, repeated_revocation_precedes_upload and revocation_after_recovery_precedes_upload.

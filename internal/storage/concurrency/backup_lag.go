@@ -22,6 +22,8 @@ const (
 	maxDeferredUploadDuration = time.Second
 	// Beyond maxHeldBackupLag the backup is failing, and must not stop the database.
 	maxHeldBackupLag = 2 * time.Minute
+	// A required upload is awaited for minRequiredUploadWait even if the store seems to fail, as it does just after a pause of this node.
+	minRequiredUploadWait = 2 * time.Second
 	// A commit of up to maxSmallCommitSize in a backlog of up to maxSmallBacklogSize is no cause of a lag, and is exempt.
 	maxSmallCommitSize, maxSmallBacklogSize = 256 << 10, 1 << 20
 	// intentResolutionDuration is expected between the decision of a staged commit and the start of its export.
@@ -142,19 +144,29 @@ func (a *attempt) repeatAcknowledgmentHold() {
 func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
 	return a.withLock(func() error {
 		pendingVersion, forecast := a.view.backup.PendingVersion, a.forecastBackupLocked(unknownCommitSize)
-		if listener := a.server.config.Backup; listener != nil && await.IsRequired && a.view.backup.HasGap {
-			// A gap has no forecast, and its start says nothing about the image that ends it. So the lag is the commit's own.
-			forecast.lag = time.Duration(max(0, a.server.history.Now()-await.Version)) * time.Microsecond
-			forecast.pendingTime = listener.GetWallTime().Add(-forecast.lag).UnixMicro()
-		}
-		// The forecast has no pendingTime without a store.
-		mustWait := forecast.isLate || await.IsRequired && forecast.pendingTime != 0
-		if pendingVersion == 0 || pendingVersion > await.Version || !mustWait {
+		if pendingVersion == 0 || pendingVersion > await.Version {
+			return nil
+		} else if await.IsRequired && a.server.config.Backup != nil {
+			return a.waitForRequiredUploadLocked(await.Version)
+		} else if !forecast.isLate {
 			return nil
 		}
 		forecast.isUrgent = true
 		return a.waitForUploadLocked(forecast)
 	})
+}
+
+// waitForRequiredUploadLocked judges the backup only by the time since the commit at version. A gap has no forecast, and
+// an earlier stall may have been a pause of this node.
+func (a *attempt) waitForRequiredUploadLocked(version kv.Version) error {
+	listener, age := a.server.config.Backup, time.Duration(max(0, a.server.history.Now()-version))*time.Microsecond
+	forecast := backupForecast{pendingTime: listener.GetWallTime().Add(-age).UnixMicro(), lag: age, isUrgent: true}
+	if err := a.waitForUploadLocked(forecast); err != nil || age >= minRequiredUploadWait {
+		return err
+	}
+	listener.ObserveChange(keys.GetDatabaseName(a.tenant.prefix), forecast.pendingTime, true)
+	a.getDetails().IsAwaitingAdmission = true
+	return a.waitLocked(&a.view.backlog.waiters, min(minRequiredUploadWait-age, message.WaitTimeout/2))
 }
 
 // waitForUploadLocked waits for the next upload, or for the decision that must precede it. It returns nil if the backup is failing.
