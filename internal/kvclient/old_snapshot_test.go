@@ -100,26 +100,12 @@ func TestScansReturnTheirSnapshotsFromTheHistoryOfSeveralEpochs(t *testing.T) {
 }
 
 func TestScanOfDeletedRowsCostsInProportionToThem(t *testing.T) {
-	const batchSize, rowCount = 1000, 60_000
+	const rowCount = 60_000
 	cluster := storagetest.NewClusterWithClock(t, storagetest.SlowClock)
 	database := cluster.AddDatabase("test")
-	writeAllRows := func(value []byte) {
-		for first := 0; first < rowCount; first += batchSize {
-			require.NoError(t, runImplicit(database, func(txn kv.Txn) (err error) {
-				for key := first; key < first+batchSize && err == nil; key++ {
-					if value == nil {
-						err = txn.Delete(makeKey(key))
-					} else {
-						err = txn.Put(makeKey(key), value)
-					}
-				}
-				return err
-			}))
-		}
-	}
-	writeAllRows([]byte{1})
+	writeKeyInterval(t, database, 0, rowCount, []byte{1})
 	reader := beginSnapshot(t, database)
-	writeAllRows(nil)
+	writeKeyInterval(t, database, 0, rowCount, nil)
 	cluster.Server.ObserveVersionClock(cluster.Server.GetVersionClock() + kv.Version(time.Minute.Microseconds()))
 	for _, isReverse := range []bool{true, false} {
 		startCost, scannedCount := reader.GetStorageCost(), 0
@@ -134,5 +120,61 @@ func TestScanOfDeletedRowsCostsInProportionToThem(t *testing.T) {
 		}
 		require.Equal(t, rowCount, scannedCount)
 		require.Less(t, (reader.GetStorageCost()-startCost)/rowCount, 30*admission.ScannedRowCost, "reverse=%t", isReverse)
+	}
+}
+
+// writeKeyInterval puts value at the keys [start, end), or deletes them if value is nil.
+func writeKeyInterval(t *testing.T, database kv.Database, start, end int, value []byte) {
+	const batchSize = 1000
+	for first := start; first < end; first += batchSize {
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) (err error) {
+			for key := first; key < min(first+batchSize, end) && err == nil; key++ {
+				if value == nil {
+					err = txn.Delete(makeKey(key))
+				} else {
+					err = txn.Put(makeKey(key), value)
+				}
+			}
+			return err
+		}))
+	}
+}
+
+func TestScanNeedsFewRequestsForDeletedRowsThatItDoesNotRestore(t *testing.T) {
+	const deletedCount, visibleCount = 30_000, 10
+	for name, test := range map[string]struct {
+		precedesSnapshot bool
+		maxRequestCount  int
+	}{"deleted before the snapshot": {true, 2}, "inserted after the snapshot": {false, deletedCount / 1000}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := storagetest.NewClusterWithClock(t, storagetest.SlowClock)
+			database := cluster.AddDatabase("test")
+			insertAndDeleteRows := func() {
+				writeKeyInterval(t, database, 0, deletedCount, []byte{1})
+				writeKeyInterval(t, database, 0, deletedCount, nil)
+			}
+			writeKeyInterval(t, database, deletedCount, deletedCount+visibleCount, []byte{1})
+			if test.precedesSnapshot {
+				insertAndDeleteRows()
+			}
+			reader := beginSnapshot(t, database)
+			if !test.precedesSnapshot {
+				insertAndDeleteRows()
+			}
+			writeKeyInterval(t, database, deletedCount, deletedCount+1, nil)
+			cluster.Server.ObserveVersionClock(cluster.Server.GetVersionClock() + kv.Version(time.Minute.Microseconds()))
+			for _, isReverse := range []bool{true, false} {
+				startCount, scannedCount := reader.GetRoundTripCount(), 0
+				read := kv.Read{Start: makeKey(0), End: makeKey(deletedCount + visibleCount), Reverse: isReverse}
+				for hasMore := true; hasMore; {
+					results, err := reader.Read(ctx, []kv.Read{read}, kv.ReadOptions{})
+					require.NoError(t, err)
+					scannedCount += len(results[0].Pairs)
+					hasMore = read.Advance(results[0])
+				}
+				require.Equal(t, visibleCount, scannedCount)
+				require.LessOrEqual(t, reader.GetRoundTripCount()-startCount, test.maxRequestCount, "reverse=%t", isReverse)
+			}
+		})
 	}
 }

@@ -6,13 +6,12 @@
 
 **Cause.** A reply restores at most 256 deleted rows, after its scan has stepped over all tombstones ahead of it. So the work was quadratic, unless a cached page spanned the tombstones. Writes kept invalidating that page.
 
-**Fix.** If its index has had deletions since a snapshot that is over 1 s old, a scan first finds the 256th deletion ahead in the history, and ends its reply there. That bounds the tombstones of the scan and of a page's fill, in
-both directions. The age only keeps this work out of short queries, and decides no result. A scan with a limit below 64 rows is exempt too.
+**Fix.** If its index has had deletions since a snapshot that is over 1 s old, a scan first reads the history ahead of it, up to the 256th row that it would restore or the cost of one reply, and ends its reply there.
+That bounds the tombstones of the scan and of a page's fill, in both directions. History that wholly precedes the snapshot sets no limit.
+The age only keeps this work out of short queries, and decides no result. A scan with a limit below 64 rows is exempt too.
 
-**Cost.** Such a scan reads the history twice. For 60,000 deleted rows, the modelled cost per row fell from 64 to 0.8 µs in reverse, and rose from 0.5 to 0.7 µs forward.
+**Failed attempt.** Ending the reply at the 256th deletion of any kind [caused a regression](old-scan-pages-through-earlier-deletions.md). It also made each scan of this case slower than the last, so the case failed on a loaded machine.
+
+**Cost.** Such a scan reads the history twice, which can double the cost of a reply.
 
 **Tests.** `TestScanOfDeletedRowsCostsInProportionToThem`, and test/bugs/containment/reverse_scan_starves_beside_updates.
-
-## Open
-
-The case passed with the fix, but failed both later runs, beside other tests: scans of increasing size took about 10 s, 25 s and over 40 s. Whether load or a later change is the cause was not examined.

@@ -43,7 +43,7 @@ type ReadOptions struct {
 // Read executes a point read or a scan.
 func (r *Reader) Read(read kv.Read, options ReadOptions) (kv.Result, error) {
 	startCost := r.Cost
-	resume, err := r.findDeletionLimit(read, options.Snapshot)
+	resume, err := r.findDeletionLimit(read, options.Snapshot, options.MaxCost-startCost)
 	if err != nil {
 		return kv.Result{}, err
 	}

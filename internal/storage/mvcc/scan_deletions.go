@@ -21,7 +21,9 @@ const (
 
 // findDeletionLimit returns where a long scan must resume because of the deletions ahead of it, or nil. An iterator steps over any
 // number of tombstones at once, and would do so again for each reply that restores a few of those rows.
-func (r *Reader) findDeletionLimit(read kv.Read, snapshot kv.Version) (resume []byte, err error) {
+//
+// It reads the history of each epoch until a reply would be full, or for maxCost. If all of that precedes snapshot, the epoch sets no limit.
+func (r *Reader) findDeletionLimit(read kv.Read, snapshot kv.Version, maxCost admission.Cost) (resume []byte, err error) {
 	span := keys.Span{Start: read.Start, End: read.End}
 	if read.End == nil || r.snapshotCopy != nil || read.AwaitsAllIntents || read.Limit > 0 && read.Limit < minLongScanLimit || span.IsEmpty() ||
 		!r.changes.MayHaveDeletions(span, snapshot) || r.history.Now() < snapshot+invariants.VaryValue[kv.Version]("minLongScanAge", minLongScanAge, 0) {
@@ -30,12 +32,25 @@ func (r *Reader) findDeletionLimit(read kv.Read, snapshot kv.Version) (resume []
 	epochs, err := r.listEpochs(snapshot)
 	maxCount := invariants.VaryValue("maxPassedDeletionCount", maxRestoredKeyCount, 16)
 	for index := 0; index < len(epochs) && err == nil; index++ {
-		count, space := 0, keys.MakeHistorySpace(keys.DeleteHistory, epochs[index])
-		err = r.iterateSpace(space, makeHistorySpan(span), read.Reverse, func(historyKey, _ []byte) (bool, error) {
-			count++
-			key, _ := splitHistoryKey(historyKey)
-			if count < maxCount || !span.Contains(key) {
+		space, startCost, restoredCount, hasLaterDeletion := keys.MakeHistorySpace(keys.DeleteHistory, epochs[index]), r.Cost, 0, false
+		err = r.iterateSpace(space, makeHistorySpan(span), read.Reverse, func(historyKey, encoded []byte) (bool, error) {
+			key, deletedAt := splitHistoryKey(historyKey)
+			if !span.Contains(key) {
 				return true, nil
+			}
+			if deletedAt > snapshot {
+				var record Record
+				if err := record.decode(encoded); err != nil {
+					return false, err
+				} else if record.Version <= snapshot {
+					restoredCount++
+				}
+				hasLaterDeletion = true
+			}
+			if restoredCount < maxCount && r.Cost-startCost <= maxCost {
+				return true, nil
+			} else if !hasLaterDeletion {
+				return false, nil
 			}
 			resume = read.MakeResumeAfter(r.retain(key))
 			span = read.GetCoveredSpan(resume)
