@@ -44,6 +44,8 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 		{"DECLARE listed CURSOR WITH HOLD FOR SELECT record_read(id) FROM note; FETCH ALL listed; SET app.audit = 'on'", "COMMIT", "0A000"},
 		{"DECLARE listed NO SCROLL CURSOR WITH HOLD FOR SELECT record_read(id) FROM note; FETCH ALL listed; SET app.audit = 'on'", "COMMIT", ""},
 		{"SET ROLE member; SELECT open_query('SELECT count_notes()', true)", "FETCH RELATIVE 0 listed", "0A000"},
+		{"SET ROLE member; SELECT open_query('SELECT count_notes() FROM pg_class', true)", "FETCH listed", "0A000"},
+		{"SET ROLE member; SELECT open_query('INSERT INTO audit VALUES (1) RETURNING count_notes()', false)", "FETCH listed", "0A000"},
 		{"DECLARE listed SCROLL CURSOR FOR SELECT current_user, get_tenant(); SET ROLE member; MOVE listed; SET app.tenant = 2", "FETCH FIRST listed", "0A000"},
 		{"SET ROLE member; DECLARE listed SCROLL CURSOR FOR SELECT WHERE count_notes() = 2; SET search_path = public; MOVE listed; RESET ROLE",
 			"FETCH FIRST listed", "0A000"},
@@ -55,16 +57,6 @@ func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
 		session.Run("BEGIN")
 		session.Run(step.setup)
 		require.Equal(t, step.expectedCode, session.TryRun(step.statement), step.setup)
-		session.Run("ROLLBACK")
-	}
-	// These rows are computed at FETCH.
-	for _, arguments := range []string{"'SELECT count_notes() FROM pg_class', true", "'INSERT INTO audit VALUES (1) RETURNING count_notes()', false"} {
-		session := sqltest.Connect(t, ownerURL)
-		ownerCount := session.Run("SELECT count_notes()")
-		session.Run("BEGIN; SET ROLE member; SELECT open_query(" + arguments + ")")
-		memberCount := session.Run("SELECT count_notes()")
-		require.NotEqual(t, ownerCount, memberCount)
-		require.Equal(t, memberCount, session.Run("FETCH listed"), arguments)
 		session.Run("ROLLBACK")
 	}
 }

@@ -176,13 +176,11 @@ func TestCursorThatFailsToOpenReleasesItsRows(t *testing.T) {
 	registry := prometheus.NewRegistry()
 	app := sqltest.Connect(t, startNode(t, sql.Options{MemoryLimit: 32 << 20, Registerer: registry}).CreateDatabase("shop"))
 	const query = `SELECT CASE WHEN g <= 70 THEN repeat('x', 100000 + g) ELSE ROW(ROW(ROW(repeat('"', 200000 + g))))::text END FROM generate_series(1, 71) g`
-	app.Run("CREATE TABLE audit ()")
 	for _, text := range []string{
 		"DECLARE c CURSOR WITH HOLD FOR " + query,
 		"DO $$ DECLARE c CURSOR FOR " + query + "; BEGIN OPEN c; MOVE ALL IN c; END $$",
-		"DO $$ DECLARE c CURSOR FOR WITH added AS (INSERT INTO audit DEFAULT VALUES) " + query + "; BEGIN OPEN c; MOVE c; END $$",
-		// OPEN computes the rows of an immutable query.
-		"DO $$ DECLARE c CURSOR FOR SELECT repeat('x', CASE WHEN g <= 70 THEN 100000 + g ELSE 50000000 END) FROM generate_series(1, 71) g; BEGIN OPEN c; END $$",
+		// OPEN computes the rows of a stable query only if that reads a system relation.
+		"DO $$ DECLARE c CURSOR FOR " + query + " WHERE EXISTS (TABLE pg_am); BEGIN OPEN c; END $$",
 	} {
 		require.Equal(t, "53200", app.TryRun(text))
 		require.Less(t, getMetric(t, registry, "memory_bytes"), float64(4<<20), text)

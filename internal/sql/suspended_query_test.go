@@ -22,7 +22,7 @@ func TestCursorTestsEachRowUnderTheCurrentSetting(t *testing.T) {
 		for _, scan := range []struct {
 			clause          string
 			firstID, stride int
-		}{{"ORDER BY id", 1, 1}, {"ORDER BY id DESC", 3000, -1}, {"AND rank > 0 ORDER BY rank", 1, 1}, {"AND id <> 0 AND body > '' ORDER BY id FOR KEY SHARE", 1, 1}} {
+		}{{"ORDER BY id", 1, 1}, {"ORDER BY id DESC", 3000, -1}, {"AND rank > 0 ORDER BY rank", 1, 1}} {
 			session.Run("BEGIN; UPDATE note SET body = 'y' WHERE id IN (3, 2998)")
 			session.Run("DECLARE listed CURSOR FOR SELECT id, body FROM note WHERE tenant = current_setting('app.tenant') " + scan.clause)
 			id := scan.firstID
@@ -46,7 +46,10 @@ func TestStartedQueryRefusesRowsOfAnEarlierState(t *testing.T) {
 	const optionalFilter = "DECLARE listed CURSOR FOR SELECT id FROM note WHERE current_setting('app.admin') = 'on' OR id = 1"
 	const join = `DECLARE listed CURSOR FOR SELECT a.id FROM note a JOIN note b ON b.id = a.rank
 		WHERE a.tenant = current_setting('app.tenant') AND b.tenant = current_setting('app.tenant') AND a.id < 20`
+	const locking = "DECLARE listed CURSOR FOR SELECT id FROM note WHERE tenant = current_setting('app.tenant') AND id < 20 FOR KEY SHARE"
 	for _, step := range []struct{ setup, expectedCode string }{
+		{"SET LOCAL app.tenant = 1; " + locking + "; FETCH 2 listed; SET LOCAL app.tenant = 0", "0A000"},
+		{"SET LOCAL app.tenant = 1; " + locking + "; FETCH 2 listed; SET LOCAL app.admin = 'on'", ""},
 		{"SET LOCAL app.admin = 'on'; " + optionalFilter + "; FETCH listed; SET LOCAL app.admin = 'off'", "0A000"},
 		{"SET LOCAL app.admin = 'off'; " + optionalFilter + "; FETCH listed; SET LOCAL app.admin = 'on'", "0A000"},
 		{"SET LOCAL app.admin = 'on'; " + optionalFilter + "; FETCH listed; SET LOCAL app.tenant = 1", ""},
@@ -56,7 +59,6 @@ func TestStartedQueryRefusesRowsOfAnEarlierState(t *testing.T) {
 		{"DECLARE listed SCROLL CURSOR FOR SELECT (id / 3::float8)::text FROM note; SET LOCAL extra_float_digits = 0", "0A000"},
 		{"DECLARE listed SCROLL CURSOR FOR SELECT id / 3::float8 FROM note; SET LOCAL extra_float_digits = 0", ""},
 		{"SELECT open_query('SELECT table_name FROM information_schema.tables WHERE table_schema = ''public'''); FETCH listed; SET LOCAL ROLE member", "0A000"},
-		{"SELECT open_query('UPDATE note SET rank = 0 RETURNING id'); CREATE INDEX ON note (rank, id)", "0A000"},
 	} {
 		session.Run("BEGIN; " + step.setup)
 		require.Equal(t, step.expectedCode, session.TryRun("FETCH listed"), step.setup)

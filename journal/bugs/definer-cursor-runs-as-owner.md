@@ -29,7 +29,7 @@ It also restarted before it checked the direction, which rewound a `NO SCROLL` c
 **Cost.** The errors of such a query move from `OPEN` to `FETCH`, as in PostgreSQL. Its cursor starts two executions, each of which evaluates the calls of constants.
 Each lazily computed row compares the session state. In random sequences of moves and changes, about 1.5% now give `0A000` where the stored rows happened to be right.
 
-**Later fixes.** [Started queries](started-query-mixes-session-states.md) covers sorts, filters, system relations and writes.
+**Later fixes.** [Started queries](started-query-mixes-session-states.md) covers sorts and filters, and what remains open for system relations and writes.
 
 **Tests.** `TestSQL/access/cursors`, `TestCursorRefusesTheRowsOfAnotherIdentity`, `TestCursorComputesItsRowsAgainUnderAnotherIdentity`, test/bugs/sql/definer_cursor_runs_as_owner, definer_cursor_needs_execute_of_fetcher,
 held_cursor_keeps_search_path_and_role, returned_cursor_resolves_regclass_at_fetch, definer_cursor_over_sql_function_loses_rows,

@@ -6,27 +6,22 @@
 
 **Cause.** The executor did work earlier or later than PostgreSQL, which is invisible only while the session cannot change.
 
-**Fix.** A plan now knows that it can be suspended (`Binding.IsSuspendable`), and evaluates each part when PostgreSQL does. A routine's `OPEN` computes only rows that depend on tables alone,
-which removed the exceptions of `LimitToRoutineInputs`.
+**Fix.** A plan now knows that it can be suspended (`Binding.IsSuspendable`), and evaluates each part when PostgreSQL does.
 
 | Case in test/bugs/sql | Result | Cause | Fix |
 | --- | --- | --- | --- |
 | cursor_over_sql_function_keeps_role | The rows that a policy shows to the previous role | An inlinable function's result was buffered at the first `FETCH`. | Its rows are streamed. |
-| cursor_loses_rows_after_setting_change, for_loop_loses_rows_after_setting_change | The rows of neither tenant | Storage tested the first value of a stable filter, and the query node the current one. | The scan reads again from its last key once that value changes (`scanPosition`). A correlated scan leaves such tests to the query node. |
-| sorted_routine_cursor_reevaluates_select_list (a regression) | Later rows used the loop's time zone | The select list was above the sort. | Built-in and inlinable calls are evaluated before the first row. |
+| cursor_loses_rows_after_setting_change, for_loop_loses_rows_after_setting_change | The rows of neither tenant | Storage tested the first value of a stable filter, and the query node the current one. | The scan reads again from its last key once that value changes (`scanPosition`), and then leaves the test to the query node. A correlated scan leaves such tests to the query node. |
+| sorted_routine_cursor_reevaluates_select_list (a regression) | Later rows used the loop's time zone | The select list was above the sort. | Built-in and inlinable calls are evaluated before the first row, unless an index has the order. |
 | cursor_ignores_implicit_setting_reads | Text in an earlier `IntervalStyle`, precision or path | The watch knew no casts to text. | It records them. |
-| routine_cursor_keeps_state_of_open | A `DELETE` used the settings of `OPEN`, and ran without a `FETCH` | Its rows were computed at `OPEN`. | It runs at the first `FETCH`. |
-| catalog_cursor_loop_refuses_role_and_ddl (a regression) | `0A000` | The rows were computed at `OPEN`, and any catalog function made them stale after `SET ROLE`. | They are computed at `FETCH`, from the catalog of `OPEN`. |
 
-A comparison with PostgreSQL, and the plans' code, showed three siblings. A locking query read a batch of rows ahead, and now reads one if its filter uses the role or a setting.
-A join or a correlated subquery also reads ahead, which lost all later rows if both tables had a policy. It gives `0A000` once the batch's last row fails its filter (`readAheadCheck`).
+A comparison with PostgreSQL, and the plans' code, showed three siblings. A locking query, a join or a correlated subquery reads a batch of rows ahead, which lost all later rows if both tables had a policy. It gives `0A000` once the batch's last row fails its filter (`readAheadCheck`).
 A filter such as `current_setting('admin') = 'on' OR id = 1` chooses one of two plans at the start, and gives `0A000` once that choice is wrong.
 
 **Rejected.** Keeping stable values out of storage would widen the read locks of every portal with a row limit under a policy. Batches of one row would cost a join a round trip per row.
 Refusing after any change of what a query has read would end loops that set the path or the tenant for each row.
 
 **Cost.** A portal with a row limit or a cursor whose query has a stable call is planned twice, and its filtered rows carry their keys. A correlated scan of such a query locks and fetches the rows that only a stable test rejects.
-Its locking query needs a round trip per row if the filter reads the role or a setting. A cursor over a write gives `0A000` if the schema changes before its first `FETCH`.
 
 **Limits.** These depend on the plan, also in PostgreSQL. Index bounds and hashed inputs keep the values of their start, and a join does not return to rows that it has rejected ahead.
 A function that cannot be inlined runs after the sort, as in PostgreSQL's cursors, but not in its `FOR` loops.
@@ -40,3 +35,20 @@ A function that cannot be inlined runs after the sort, as in PostgreSQL's cursor
 An inlinable function in `FROM` is planned at the first `FETCH`, so it saw the block's DDL since `DECLARE`: after `TRUNCATE` it had no rows. That `FETCH` now gets `55006` if one of the function's tables has other storage, another name or other columns, added ones aside.
 Planning it under the catalog of `DECLARE` was rejected: `DECLARE` has not locked those tables, so another session may have replaced their storage.
 Tests: `TestCursorOverSQLFunctionRefusesReplacedRows` and test/bugs/sql/cursor_over_sql_function_sees_later_ddl.
+
+## Attempts, undone
+
+An independent tester (a model) found eight regressions in the first version, fbaa31ff. Their cases are in test/bugs.
+
+| Attempt | Result |
+| --- | --- |
+| A routine's cursor over a write ran at its first `FETCH`. | A definer's `DELETE` ran with the owner's privileges and the caller's settings (roles/definer_write_cursor_uses_settings_of_caller). Unrelated DDL failed it, and one without a `FETCH` lost the writes that 063643c6 makes. |
+| One over a system relation was computed at `FETCH`. | `regclass` literals and comments came from the later catalog, so a migration lost rows with no error (sql/catalog_cursor_resolves_regclass_at_fetch, catalog_cursor_sees_later_comments). |
+| A locking query under a policy read one row at a time. | 30,000 rows spent the default burst (sql/locking_loop_under_policy_exceeds_budget). |
+| Each change of a stable value discarded the scan's batch. | A loop that set each row's time zone spent it too (sql/loop_that_sets_time_zone_exceeds_budget). |
+| Every sort evaluated its select list first. | A row that is never fetched gave an error (sql/sorted_loop_evaluates_rows_beyond_limit). |
+
+## Open
+
+The first two attempts leave sql/routine_cursor_keeps_state_of_open, the `pg_settings` scenario of cursor_ignores_implicit_setting_reads, and catalog_cursor_loop_refuses_role_and_ddl.
+sql/join_loop_that_sets_time_zone_gives_0A000 is a regression from `readAheadCheck`. That stays, because without it a join returns the previous tenant's rows.

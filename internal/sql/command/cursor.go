@@ -141,7 +141,6 @@ func (e *Executor) materializeBeforeFetch(cursor *portal.Portal) error {
 // recordSettingRead adds a setting to Environment.SessionReads. Beyond the limits, any change of the settings counts.
 func (e *Executor) recordSettingRead(name string) {
 	const maxReadCount, maxNameSize = 16, 128
-	e.environment.CountSettingRead()
 	switch reads := e.environment.SessionReads; {
 	case reads == nil || reads[name] != nil:
 	case len(reads) >= maxReadCount || len(name) > maxNameSize:
@@ -269,15 +268,18 @@ func (e *Executor) closeCursor(name string) (string, error) {
 
 // The cursors that PL/pgSQL opens are portals of the session, so a function can return one to the client.
 
-func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error) {
+func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error,
+	startAgain func() (*exec.Cursor, error)) (string, error) {
 	return h.addRoutineCursor(name, statement.Columns, portal.Execution{}, func(cursor *portal.Portal) error {
-		return cursor.Materialize(h.environment.Meter.GetMemoryAccount(), fill)
-	})
-}
-
-func (h *host) OpenDeferredCursor(name string, statement *exec.Statement, size int, fill func(addRow func([]types.Datum) error) error) (string, error) {
-	return h.addRoutineCursor(name, statement.Columns, portal.Execution{}, func(cursor *portal.Portal) error {
-		return cursor.MaterializeAtFirstMove(h.environment.Meter.GetMemoryAccount(), size+statement.GetMemorySize(), fill)
+		environment := h.environment
+		watch, readCount := portal.NewSessionWatch(environment, statement), environment.GetIdentityReadCount()
+		err := watch.RecordReads(func() error { return cursor.Materialize(environment.Meter.GetMemoryAccount(), fill) })
+		if err != nil || !statement.CallsSessionFunctions() && !statement.DependsOnIdentity(environment, readCount) {
+			return err
+		}
+		watch.LimitToRoutineInputs(canComputeAgain(statement))
+		cursor.WatchSession(watch)
+		return h.keepSpareSource(cursor, statement, startAgain)
 	})
 }
 
@@ -290,6 +292,7 @@ func (h *host) keepSpareSource(cursor *portal.Portal, statement *exec.Statement,
 	if err != nil {
 		return err
 	}
+	cursor.Compiled = statement
 	cursor.KeepSpareSource(second, h.environment)
 	return second.FoldConstantCalls()
 }

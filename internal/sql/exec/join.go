@@ -100,9 +100,7 @@ type rowBatcher struct {
 	execution                            *execution
 	node                                 plan.Node
 	hasObservingCall, dependsOnCallOrder bool
-	// If stopsAtSessionRead is set, a batch also has one row once input has read the role or a setting for a row.
-	stopsAtSessionRead, hasReadSession bool
-	readAheadCheck                     *readAheadCheck // May be nil.
+	readAheadCheck                       *readAheadCheck // May be nil.
 }
 
 // newRowBatcher returns a batcher of input. evaluated is input, or its consumer if that also evaluates expressions ahead.
@@ -139,14 +137,9 @@ func (b *rowBatcher) fill(visit func() error) (bool, error) {
 	if b.hasObservingCall || b.dependsOnCallOrder && b.execution.hasPendingStatefulCalls() || b.execution.scansCallerTable(b.node) {
 		b.nextRowCount = 1
 	}
-	environment := b.execution.environment
-	sessionReadCount := environment.getSessionReadCount()
 	for !b.isExhausted && b.rows.rowCount < b.nextRowCount && b.rows.memory.size < maxBatchSize {
 		hasRow, err := b.input.next()
 		b.isExhausted = !hasRow
-		if b.stopsAtSessionRead && (b.hasReadSession || environment.getSessionReadCount() != sessionReadCount) {
-			b.hasReadSession, b.nextRowCount = true, 1
-		}
 		if hasRow {
 			if err = b.rows.appendRegisters(b.columns); err == nil {
 				err = visit()

@@ -34,14 +34,10 @@ func (e *execution) buildLockRows(node *plan.LockRows) operator {
 		return &writtenRowFilter{e.build(node.Input), e, node}
 	}
 	o := &lockRows{execution: e, node: node, input: e.newRowBatcher(node.Input, node.Input, node.Columns)}
-	// The filter of a suspended query tests each row under the session state of its fetch.
-	o.input.stopsAtSessionRead = e.binding.IsSuspendable
 	if node.ProtectedFieldIDs != nil {
 		o.keyPredicate = fields.MakePredicate(fields.AppendProgram(nil, nil, fields.Projection{FieldIDs: node.ProtectedFieldIDs}), true)
 	}
-	e.addCloser(func() {
-		o.reads, o.results, o.input.hasReadSession, e.candidatesSeenAt = resetSlice(o.reads), nil, false, 0
-	})
+	e.addCloser(func() { o.reads, o.results, e.candidatesSeenAt = resetSlice(o.reads), nil, 0 })
 	return o
 }
 
@@ -78,6 +74,9 @@ func (o *lockRows) lockBatch() (hasRows bool, err error) {
 }
 
 func (o *lockRows) next() (bool, error) {
+	if err := o.input.checkPendingRows(); err != nil {
+		return false, err
+	}
 	for {
 		if !o.input.replay() {
 			if hasRows, err := o.lockBatch(); !hasRows {

@@ -9,7 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-var errReadAheadOutdated = sqlstate.Unsupportedf("continuing a query with a join or a subquery after a change of the role or a setting that selects its rows").
+var errReadAheadOutdated = sqlstate.Unsupportedf("continuing a query with a join, a subquery or a locking clause after a change of the role or a setting that selects its rows").
 	WithHint("Start the query after the change, or read all its rows before.")
 
 // readAheadCheck fails a suspended query whose batch holds rows that the filter of their scan rejects under the current role and

@@ -37,6 +37,7 @@ func (r *pairReader) discardOutdatedRows() {
 	if previous := slices.Clone(r.selections.selection.Program); bytes.Equal(previous, r.selections.getSelection().Program) {
 		return
 	}
+	r.selections.isBuilt, r.selections.omitsStableTests = false, true
 	for index := r.current; index < len(r.states); index++ {
 		r.discard(&r.states[index])
 		r.reads[index], r.states[index] = r.position.initialReads[index], readState{}

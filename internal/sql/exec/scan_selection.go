@@ -32,6 +32,8 @@ type selectionBuilder struct {
 	testsStableValues bool
 	// hasStableOperand is set if a test uses such a value.
 	hasStableOperand bool
+	// omitsStableTests is set once such a value has changed under a suspended scan, so that no further change discards its rows.
+	omitsStableTests bool
 	// settingsVersion and access are those of selection.
 	settingsVersion uint64
 	access          catalog.Access
@@ -80,7 +82,7 @@ func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index, isSh
 			b.projection.FieldIDs = append(b.projection.FieldIDs, uint64(id))
 		}
 	}
-	e.addCloser(func() { b.isBuilt, b.bound = false, nil })
+	e.addCloser(func() { b.isBuilt, b.omitsStableTests, b.bound = false, false, nil })
 	return b
 }
 
@@ -106,7 +108,7 @@ func (b *selectionBuilder) setBound(key plan.SortKey, value types.Datum) {
 // isOutdated reports whether a setting or the current user has changed since selection was built from stable values.
 func (b *selectionBuilder) isOutdated() bool {
 	environment := b.execution.environment
-	return b.isBuilt && b.hasStableOperand && (b.settingsVersion != environment.SettingsVersion || b.access != environment.Access)
+	return b.isBuilt && b.hasStableOperand && !b.omitsStableTests && (b.settingsVersion != environment.SettingsVersion || b.access != environment.Access)
 }
 
 // getSelection returns the selection of the current execution, under the current user and settings.
@@ -245,6 +247,9 @@ func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fi
 	b.hasStableOperand = b.hasStableOperand || isStable
 	operand := b.execution.compileOperand(expr)
 	return func(tests []fields.Test) ([]fields.Test, bool) {
+		if isStable && b.omitsStableTests {
+			return tests, false
+		}
 		value, err := operand.get()
 		if err != nil || value.IsNull() {
 			return tests, false

@@ -44,13 +44,6 @@ func (e *Environment) RecordIdentityRead() {
 	}
 }
 
-// CountSettingRead accompanies each read of a run-time parameter by its name.
-func (e *Environment) CountSettingRead() { e.calls.settingReadCount++ }
-
-func (e *Environment) getSessionReadCount() uint64 {
-	return e.calls.identityReadCount + e.calls.settingReadCount
-}
-
 // GetIdentityReadCount counts the calls of RecordRoleRead and RecordIdentityRead.
 func (e *Environment) GetIdentityReadCount() uint64 { return e.calls.identityReadCount }
 
@@ -68,11 +61,6 @@ func (e *Environment) getComparableIdentity() any {
 // CallsSessionFunctions reports whether s calls a function that can read the role or the settings of the session.
 func (s *Statement) CallsSessionFunctions() bool {
 	return s.Volatility != builtins.Immutable || s.CallsUserFunctions
-}
-
-// CanReadSession reports whether the role or the settings of the session can affect the rows of s.
-func (s *Statement) CanReadSession() bool {
-	return s.CallsSessionFunctions() || s.ReadsSystemRelation() || s.FormatsFloats()
 }
 
 // FormatsFloats reports whether an expression of s isFloatOutput.

@@ -485,9 +485,21 @@ func (q *queryPlanner) addDistinctAndSort() {
 }
 
 // sortsBeforeFirstRow reports whether a query that can be suspended needs a sort by order. PostgreSQL evaluates the targets that are
-// isCheapAndStable below that, so all rows have the role and the settings of the first.
+// isCheapAndStable below that, so all rows have the role and the settings of the first. If an index has the order, its cursor scans that
+// instead, and evaluates nothing for a row that is never fetched.
 func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
-	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order)
+	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) && !q.isLeadingIndexKey(order[0].Expr)
+}
+
+func (q *queryPlanner) isLeadingIndexKey(expr *plan.Expr) (isKey bool) {
+	q.query.From.VisitLeaves(func(source *plan.Source) {
+		if position := slices.Index(source.Columns, expr.Column); expr.IsRegister() && source.Table != nil && position >= 0 && position < len(source.Table.Columns) {
+			isKey = slices.ContainsFunc(source.Table.Indexes, func(index *catalog.Index) bool {
+				return index.ID != 0 && index.Predicate == "" && index.Keys[0].ColumnID == source.Table.Columns[position].ID
+			})
+		}
+	})
+	return isKey
 }
 
 // isCheapAndStable reports whether target can depend on the session, and calls only built-in and inlinable scalar functions.

@@ -126,13 +126,12 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 	return f.setVariable(slot, types.NewText(name))
 }
 
-// createCursor leaves the rows of planned to FETCH, as PostgreSQL does, unless they depend on its tables alone and have no side effect.
+// createCursor computes all rows of planned, so that the cursor can move backward and outlive a transaction, unless
+// the computation of a row that is never fetched could have a side effect, or a row could depend on the role or the settings
+// at its FETCH. A stable query of a system relation is also computed now, because it must not see later schema changes.
 func (f *frame) createCursor(name string, planned *query, parameters []types.Datum) (string, error) {
-	if planned.ModifiesData {
-		return f.createWritingCursor(name, planned, parameters)
-	}
 	isVolatile := planned.Volatility == builtins.Volatile
-	readsSession := !isVolatile && planned.CanReadSession()
+	readsSession := !isVolatile && (planned.CallsSessionFunctions() || planned.FormatsFloats()) && !planned.ReadsSystemRelation()
 	var copies []types.Datum
 	// start begins an execution that can outlive the routine's variables. The first one is charged for the copies that all share.
 	start := func() (*exec.Cursor, error) {
@@ -149,7 +148,7 @@ func (f *frame) createCursor(name string, planned *query, parameters []types.Dat
 		}
 		return rows, nil
 	}
-	if isVolatile || readsSession {
+	if (isVolatile || readsSession) && !planned.ModifiesData {
 		rows, err := start()
 		if err != nil {
 			return "", err
@@ -158,28 +157,9 @@ func (f *frame) createCursor(name string, planned *query, parameters []types.Dat
 		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, isBuffered, start)
 	}
 	return f.runtime.host.OpenCursor(name, planned.Statement, func(addRow func([]types.Datum) error) error {
-		return f.addRows(planned, parameters, addRow)
-	})
-}
-
-func (f *frame) addRows(planned *query, parameters []types.Datum, addRow func([]types.Datum) error) error {
-	_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
-	return err
-}
-
-// createWritingCursor is createCursor for a statement that modifies data. That runs to its end at the first FETCH, which can follow
-// the routine's return.
-func (f *frame) createWritingCursor(name string, planned *query, parameters []types.Datum) (string, error) {
-	if err := f.checkVolatility(planned); err != nil {
-		return "", err
-	}
-	detached, copies := &frame{runtime: f.runtime, environment: f.environment, program: f.program}, planned.copyParameters(parameters)
-	return f.runtime.host.OpenDeferredCursor(name, planned.Statement, types.GetRowMemorySize(copies), func(addRow func([]types.Datum) error) error {
-		if planned.catalogHash != detached.environment.Catalog.GetHash() {
-			return sqlstate.Unsupportedf("a schema change between the OPEN and the first FETCH of a cursor that modifies data")
-		}
-		return detached.addRows(planned, copies, addRow)
-	})
+		_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
+		return err
+	}, start)
 }
 
 // copyParameters returns deep copies of the parameters that q uses, and NULL for the others.

@@ -43,12 +43,9 @@ type Host interface {
 	// ReleaseSavepoint ends a subtransaction that has succeeded.
 	ReleaseSavepoint(savepoint any)
 	// OpenCursor creates a cursor of the session from the rows that fill adds, and returns its name, which it generates
-	// if name is empty.
-	OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error)
-	// OpenDeferredCursor is OpenCursor for a fill that retains size bytes, and runs at the cursor's first move.
-	OpenDeferredCursor(name string, statement *exec.Statement, size int, fill func(addRow func([]types.Datum) error) error) (string, error)
-	// OpenStreamingCursor is OpenCursor for a cursor that takes over rows. It moves only forward unless isBuffered is set, and then may
-	// call startAgain for a second execution of statement.
+	// if name is empty. It may call startAgain for a second execution of statement.
+	OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error, startAgain func() (*exec.Cursor, error)) (string, error)
+	// OpenStreamingCursor is OpenCursor for a cursor that takes over rows. It moves only forward unless isBuffered is set.
 	OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool, startAgain func() (*exec.Cursor, error)) (string, error)
 	MoveCursor(request *pg.FetchStmt) (CursorPosition, error)
 	CloseCursor(name string) error

@@ -20,8 +20,6 @@ type scrollState struct {
 	streamedRowCount int64
 	// source, if set, computes the rows that follow rows.
 	source *Execution
-	// pendingFill is set from MaterializeAtFirstMove until that move.
-	pendingFill func(addRow func([]types.Datum) error) error
 	// getEffectCount is set from MaterializeLazily until Persist, and returned startEffectCount at first.
 	getEffectCount   func() int
 	startEffectCount int
@@ -51,7 +49,6 @@ type scrollState struct {
 
 func (c *scrollState) release() {
 	c.stopWatchingInputs()
-	c.pendingFill = nil
 	if c.source != nil {
 		c.source.CloseCursor()
 		c.source = nil
@@ -151,9 +148,7 @@ func (c *scrollState) markOutdatedRows() {
 
 // seekRow moves a materialized cursor to position, and returns the row there or nil.
 func (p *Portal) seekRow(position int64) ([]types.Datum, error) {
-	if err := p.runPendingFill(); err != nil {
-		return nil, err
-	} else if err := p.prepareMove(position); err != nil {
+	if err := p.prepareMove(position); err != nil {
 		return nil, err
 	} else if err := p.ensureCurrentRows(position); err != nil {
 		return nil, err
@@ -249,27 +244,6 @@ func (p *Portal) Materialize(account *admission.MemoryAccount, fill func(addRow 
 	p.scroll.account, p.scroll.streamedRowCount = account, p.scroll.position
 	err := fill(p.scroll.addRow)
 	p.IsExhausted, p.ProduceRow = false, p.seekNextRow
-	return err
-}
-
-// MaterializeAtFirstMove is Materialize for a fill that retains size bytes, and must not run before the cursor moves.
-func (p *Portal) MaterializeAtFirstMove(account *admission.MemoryAccount, size int, fill func(addRow func([]types.Datum) error) error) error {
-	if err := account.Reserve(int64(size)); err != nil {
-		return err
-	}
-	p.scroll.account, p.scroll.reservedSize, p.scroll.pendingFill, p.ProduceRow = account, int64(size), fill, p.seekNextRow
-	return nil
-}
-
-// runPendingFill leaves the portal failed after an error.
-func (p *Portal) runPendingFill() error {
-	fill := p.scroll.pendingFill
-	if fill == nil {
-		return nil
-	}
-	p.scroll.pendingFill, p.HasFailed = nil, true
-	err := fill(p.scroll.addRow)
-	p.HasFailed = err != nil
 	return err
 }
 

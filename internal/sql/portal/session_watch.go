@@ -4,7 +4,6 @@ import (
 	"maps"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
-	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -26,8 +25,6 @@ type SessionWatch struct {
 	differsFromLatest func() bool
 	// differsFromPrevious is nil unless the rows are also those of the state before the latest.
 	differsFromPrevious func() bool
-	// listingAccess is that of the first computation, or nil unless the statement ReadsFilteredRelation.
-	listingAccess *catalog.Access
 }
 
 // NewSessionWatch returns a watch for a new execution of statement.
@@ -66,14 +63,24 @@ func (w *SessionWatch) RecordReads(compute func() error) error {
 	}()
 	if w.differsFromLatest == nil && w.statement.ReadsFilteredRelation() {
 		environment.RecordRoleRead()
-		w.listingAccess = new(environment.Access)
 	}
 	return compute()
 }
 
-// hasOutdatedListing reports whether the execution has listed the rows of a system relation for another role than the current one.
-func (w *SessionWatch) hasOutdatedListing() bool {
-	return w.listingAccess != nil && *w.listingAccess != w.environment.Access
+// LimitToRoutineInputs follows the computation of all rows at a routine's OPEN. It lets a loop over the cursor change what would
+// otherwise end it: the settings, unless the statement isRepeatable, and the search_path, unless it calls user-defined functions
+// and the schema is unchanged.
+func (w *SessionWatch) LimitToRoutineInputs(isRepeatable bool) {
+	environment := w.environment
+	if getIdentity := w.reads[&environment.SearchPath]; getIdentity != nil {
+		identity, hash := getIdentity(), environment.Catalog.GetHash()
+		w.reads[&environment.Access] = func() any { return environment.Access }
+		w.reads[&environment.SearchPath] = func() any {
+			return w.statement.CallsUserFunctions && environment.Catalog.GetHash() == hash && getIdentity() != identity
+		}
+	}
+	maps.DeleteFunc(w.reads, func(key any, _ func() any) bool { return !isRepeatable && key != &environment.Access })
+	w.differsFromLatest = w.reads.Watch()
 }
 
 // hasChanged reports whether the latest rows are stale. It is false for a nil w.
@@ -89,7 +96,7 @@ func (c *scrollState) getStaleCount() int64 {
 	switch {
 	case !c.watch.hasChanged():
 		return c.staleCount
-	case c.source == nil || c.watch.hasOutdatedListing():
+	case c.source == nil:
 		return int64(len(c.rows)) + 1
 	}
 	return int64(len(c.rows))
