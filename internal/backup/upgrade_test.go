@@ -147,8 +147,16 @@ func TestSequenceChangeOfAChainOfFormat2IsAcknowledgedAfterItsUpload(t *testing.
 	t.Parallel()
 	const sequenceID = 12
 	database, _ := createDatabaseOfFormat2(t, sequenceID)
+	// SetSequence logs two changes. An image between them would replace the chain, so that the second needs no wait.
+	blocked, unblock := context.WithCancel(t.Context())
+	defer unblock()
+	database.interceptRequest.Store(new(func(context.Context, message.Type) error {
+		<-blocked.Done()
+		return nil
+	}))
 	txn := database.beginTransaction()
 	require.NoError(t, txn.SetSequence(t.Context(), kv.Sequence{ID: sequenceID, Increment: 1}, kv.SequenceState{LastValue: 7}, false))
+	unblock()
 	_, err := txn.Commit(t.Context())
 	require.NoError(t, err)
 	require.True(t, database.isUploaded(aboveAllChanges))
