@@ -72,3 +72,19 @@ func TestDescriptionKeepsTheSchemaOfItsBlock(t *testing.T) {
 		assert.Equal(t, "40001", reader.TryRun("INSERT INTO live VALUES (0)"), query)
 	}
 }
+
+func TestRefusedStatementSendsNoNoticeOfRevokedRows(t *testing.T) {
+	const report = "RAISE NOTICE '%', (SELECT count(*) FROM live);"
+	for _, testCase := range []struct{ setup, body, change string }{
+		{"SET LOCAL ROLE analyst", report, "REVOKE SELECT ON live FROM team"},
+		{"", "SET LOCAL ROLE analyst; " + report + " RESET ROLE;", "REVOKE SELECT ON live FROM team"},
+		{"", "SET LOCAL ROLE analyst; " + report + " RESET ROLE;", "REVOKE analyst FROM CURRENT_USER"},
+	} {
+		readerURL, ownerURL := startTwoNodes(t)
+		runQuery, owner := connectWithNotices(t, readerURL), sqltest.Connect(t, ownerURL)
+		owner.Run("CREATE TABLE live (id int); " + analystSchema)
+		require.Equal(t, []string{""}, runQuery("BEGIN READ ONLY; SELECT 1; "+testCase.setup))
+		owner.Run(testCase.change + "; CREATE TABLE unrelated ()")
+		assert.Equal(t, []string{"42501"}, runQuery("DO $$ BEGIN "+testCase.body+" END $$"), testCase)
+	}
+}

@@ -13,6 +13,7 @@ its previous holder: after `FOR UPDATE`, a count lacked a row that the holder ha
 promise that a read sees every acknowledged commit. b8828e1 gives that stale count too. A block that then wrote also failed at `COMMIT`, not at the statement.
 
 **Why it is open.** No snapshot has both the result that was sent and that commit. A fix would have to grant the lock and fail only a later stale read or write, which needs
-row locks that are held and recovered apart from the read locks.
+row locks that are held and recovered apart from the read locks. A second storage transaction could hold them, and was rejected without being built: a replay of the first would wait for its
+locks, and the client would hold a lock while it acts on a result that is known to be outdated.
 
 **Test.** test/bugs/clients/pipeline_without_writes_gets_40001, which is expected to fail.

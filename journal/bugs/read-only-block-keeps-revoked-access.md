@@ -8,7 +8,7 @@
 
 **Sibling.** A block that has only read and has lost its locks keeps its catalog too.
 
-**Fix.** Each statement of such a block compares the access of its role, and of the owners of its views and definer functions, with the latest catalog (`checkLatestAccess`). That covers the objects which the block has used so far.
+**Fix.** Each statement of such a block compares the access of its roles, and of the owners of its views and definer functions, with the latest catalog (`checkLatestAccess`). That covers the objects which the block has used so far.
 If some is lost, and only roles and the privileges and policies of relations have changed, a `READ ONLY` block runs the statement again under the latest catalog, at its snapshot.
 Otherwise it gets `42501` for a lost privilege or role, and `40001` for a policy. The owner's own statements are exempt, so its dump outlives any DDL.
 
@@ -16,4 +16,4 @@ Otherwise it gets `42501` for a lost privilege or role, and `40001` for a policy
 
 **Cost.** After any DDL, each later statement of an open block needs one more request under a role. The refusal also reaches a `FETCH`, and a statement that does not use the revoked object itself.
 
-**Tests.** `TestReadOnlyBlockObeysLaterReductionsOfAccess`, `TestBlockWithoutLocksObeysALaterRevocation`, `TestOwnersReadOnlyBlockOutlivesReductionsOfAccess` and test/bugs/roles/read_only_block_keeps_revoked_access.
+**Tests.** `TestReadOnlyBlockObeysLaterReductionsOfAccess`, `TestBlockWithoutLocksObeysALaterRevocation`, `TestRefusedStatementSendsNoNoticeOfRevokedRows`, `TestOwnersReadOnlyBlockOutlivesReductionsOfAccess` and test/bugs/roles/read_only_block_keeps_revoked_access.

@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/schema"
-	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -22,10 +21,18 @@ var errAccessChanged = fmt.Errorf("the privileges or policies have changed: %w",
 func (v *Verifier) checkLatestAccess() (err error) {
 	r := v.runner
 	keepsCatalog := r.storage.isPinned || r.storage.isInteractive && r.storage.hasRead && !r.storage.LocksReads()
-	isOwner := r.Session.GetLoginRole() == catalog.UserRoleOID && r.environment.Access.RoleOID == catalog.UserRoleOID
-	if !keepsCatalog || isOwner || r.execution != executingForClient || r.storage.IsWatchedSchemaConfirmed() {
+	if !keepsCatalog || r.execution != executingForClient || r.storage.IsWatchedSchemaConfirmed() {
 		return nil
 	}
+	v.recordCurrentRole()
+	if r.Session.GetLoginRole() == catalog.UserRoleOID && slices.Equal(v.usedRoleOIDs, []catalog.OID{catalog.UserRoleOID}) {
+		return nil
+	}
+	defer func() {
+		if err != nil {
+			r.output.DiscardNotices() // They can show revoked rows.
+		}
+	}()
 	if v.latestSchema == nil {
 		if v.latestSchema, err = r.storage.probeLatestSchema(); err != nil {
 			return err
@@ -40,6 +47,13 @@ func (v *Verifier) checkLatestAccess() (err error) {
 		return errAccessChanged
 	}
 	return err
+}
+
+// recordCurrentRole precedes each plan with a relation, because a routine can restore its caller's role before checkLatestAccess.
+func (v *Verifier) recordCurrentRole() {
+	if oid := v.runner.environment.Access.RoleOID; oid != 0 && !slices.Contains(v.usedRoleOIDs, oid) {
+		v.usedRoleOIDs = append(v.usedRoleOIDs, oid)
+	}
 }
 
 // watchSchema spares the next checkLatestAccess its request while the catalog of a READ ONLY block is the latest.
@@ -63,22 +77,17 @@ func (t *storageTxn) probeLatestSchema() (*schema.Snapshot, error) {
 	return r.Session.fetchLatestSchema(r.environment.StatementContext)
 }
 
-// compareAccess returns 42501 if latest lacks the session's role, or a privilege on a used object, and 40001 if it may hide
+// compareAccess returns 42501 if latest lacks a role of the statement, or a privilege on a used object, and 40001 if it may hide
 // a used table's rows. Views and functions can use the access of their owners.
 func (r *Runner) compareAccess(kept, latest *catalog.Catalog) error {
-	values, roleNames := r.Session.current.settings, catalog.RoleNames{Catalog: latest, DatabaseName: r.database.Name}
-	if values.SessionUserName != "" {
-		if _, err := roleNames.ResolveSettableRole(r.Session.GetLoginRole(), values.SessionUserName); err != nil {
-			return err
-		}
-	}
-	if values.RoleName != settings.NoRole {
-		if _, err := roleNames.ResolveSettableRole(r.Session.GetSessionRole(), values.RoleName); err != nil {
-			return err
+	for _, oid := range r.Verifier.usedRoleOIDs {
+		if loginOID := r.Session.GetLoginRole(); kept.IsMember(loginOID, oid, catalog.OptionSet) && !latest.IsMember(loginOID, oid, catalog.OptionSet) {
+			name := catalog.RoleNames{Catalog: kept, DatabaseName: r.database.Name}.GetName(oid)
+			return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set role "%s"`, name)
 		}
 	}
 	var objects []catalog.Object
-	roleOIDs := []catalog.OID{r.environment.Access.RoleOID}
+	roleOIDs := slices.Clone(r.Verifier.usedRoleOIDs)
 	for _, oid := range r.catalogReads.oids {
 		object := kept.GetObject(oid)
 		if oid < catalog.FirstUserOID || object == nil {

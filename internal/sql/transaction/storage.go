@@ -139,6 +139,7 @@ func (t *storageTxn) lockPatchedRows() (err error) {
 // startQuery precedes each execution of a plan that uses a relation, also within a routine.
 func (t *storageTxn) startQuery() {
 	t.expireQueryConfirmation()
+	t.runner.Verifier.recordCurrentRole()
 	if t.nextQueryNeedsLatest && t.Txn != nil {
 		t.nextQueryNeedsLatest = false
 		t.RequireLatestSnapshot()

@@ -2,6 +2,7 @@ package transaction
 
 import (
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/output"
 	"github.com/baltra/baltradb/internal/sql/portal"
 	"github.com/baltra/baltradb/internal/sql/schema"
@@ -18,13 +19,15 @@ type Verifier struct {
 	hasReadRoles bool
 	// latestSchema is nil until checkLatestAccess has fetched it for the running statement.
 	latestSchema *schema.Snapshot
+	// usedRoleOIDs are the results of recordCurrentRole in the running statement.
+	usedRoleOIDs []catalog.OID
 }
 
 // expireConfirmation precedes each execution of a client's statement, and follows the arrival of messages. What home has confirmed
 // earlier may precede a change that has been acknowledged since.
 func (v *Verifier) expireConfirmation() {
 	r := v.runner
-	v.hasReadRoles, v.latestSchema = false, nil
+	v.hasReadRoles, v.latestSchema, v.usedRoleOIDs = false, nil, v.usedRoleOIDs[:0]
 	if r.storage.Txn != nil {
 		r.storage.ExpireConfirmation(kv.ConfirmStatement)
 		r.storage.watchSchema()
