@@ -33,7 +33,8 @@ func (t *txn) callWithSchemaWatch(ctx context.Context, clusterKey []byte, reques
 	defer t.SetSchemaVersion(0)
 	request.Flags &^= message.FlagKeepsSchema
 	err := t.call(ctx, clusterKey, request, response)
-	if t.schemaWatch.isConfirmed = err == nil; !hasStatus(err, message.StatusSchemaChanged) {
+	t.schemaWatch.isConfirmed = err == nil
+	if !hasStatus(err, message.StatusSchemaChanged) {
 		return err
 	}
 	t.schemaVersion, *response = 0, message.Response{}
