@@ -42,6 +42,8 @@ const (
 	SuccessorVersion Version = 6
 	// DeduplicationVersion lets the log compress a batch above 1 MiB.
 	DeduplicationVersion Version = 6
+	// StorageReservationVersion adds message.SizeLimitReserved and message.LockOwner.ReservedSize.
+	StorageReservationVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

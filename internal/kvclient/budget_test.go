@@ -428,3 +428,55 @@ func TestSmallBlocksTogetherStayWithinTheStorageCeiling(t *testing.T) {
 		requireCommit(t, block)
 	}
 }
+
+// openBlocksUntilRefusal inserts one row in each of several blocks of a new query node, and returns those that the storage budget has admitted.
+func openBlocksUntilRefusal(t *testing.T, cluster *storagetest.Cluster, firstKey, rowSize int) (admitted []kv.Txn) {
+	database, _, _, err := cluster.NewClient(kvclient.Config{}).OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	for key := firstKey; ; key++ {
+		block := beginTxn(database, true)
+		if err := errors.Join(block.Put(makeKey(key), make([]byte, rowSize)), block.Check(ctx)); err != nil {
+			require.ErrorContains(t, err, overStorageBudget)
+			block.Rollback()
+			return admitted
+		}
+		admitted = append(admitted, block)
+	}
+}
+
+func TestLostReservationsStayWithinTheStorageCeiling(t *testing.T) {
+	const budgetSize, rowSize = 1 << 20, 900_000
+	for name, splitKeys := range map[string][][]byte{"one phase": nil, "two phases": {makeKey(0)}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := storagetest.NewCluster(t)
+			cluster.AddDatabase("test")
+			cluster.SplitDatabase("test", splitKeys...)
+			setBudget(t, cluster, 1e9, 1e9, budgetSize)
+			earlier := openBlocksUntilRefusal(t, cluster, 0, rowSize)
+			cluster.Restart()
+			later := openBlocksUntilRefusal(t, cluster, 1000, rowSize)
+			later[0].Rollback()
+			for _, block := range earlier {
+				if _, err := block.Commit(ctx); err != nil {
+					require.ErrorContains(t, err, "storage ceiling (SQLSTATE 40001)")
+					block.Rollback()
+				}
+			}
+			for _, block := range later[1:] {
+				requireCommit(t, block)
+			}
+			require.LessOrEqual(t, getUsage(t, cluster).StorageBytes, admission.GetStorageCeiling(budgetSize))
+		})
+	}
+}
+
+func TestBlocksWithinTheStorageCeilingCommitAfterLeaderCrash(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	cluster.AddDatabase("test")
+	setBudget(t, cluster, 1e9, 1e9, 1<<20)
+	blocks := openBlocksUntilRefusal(t, cluster, 0, 900_000)
+	cluster.Restart()
+	for _, block := range blocks {
+		requireCommit(t, block)
+	}
+}

@@ -150,6 +150,9 @@ func (d *database) convertError(err error, response *message.Response) error {
 		return sqlstate.Errorf(sqlstate.LockNotAvailable, "could not obtain lock on row")
 	case message.StatusStorageFull:
 		return newStorageError(response)
+	case message.StatusReservationLost:
+		return sqlstate.Errorf(sqlstate.SerializationFailure, "could not commit because concurrent transactions have used up the storage ceiling").
+			WithDetail("The transaction lost its reservation of storage, for example at a change of leader.").WithHint("Retry the transaction.")
 	case message.StatusRowExceedsMemory:
 		return sqlstate.Errorf(sqlstate.OutOfMemory, "row is too big for the memory of its storage node").
 			WithHint("Store less in the row, or start the storage nodes with a --memory of at least 1GiB.")

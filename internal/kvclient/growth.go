@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -223,7 +224,12 @@ func (g *growth) admitGrowth(ctx context.Context, isMeasuredLately bool) error {
 func (g *growth) getSizeLimit() message.SizeLimit {
 	t := g.txn
 	switch isChecked := g.checkedSize > 0 && g.checkedSize == g.bufferedSize; {
-	case isChecked && t.locks.isInteractive(), t.locks.options.IgnoresStorageBudget:
+	case t.locks.options.IgnoresStorageBudget:
+		return message.SizeLimitNone
+	case isChecked && t.locks.isInteractive():
+		if g.reservedSize > 0 && t.database.client.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
+			return message.SizeLimitReserved
+		}
 		return message.SizeLimitNone
 	case isChecked || t.meter.IsCommitting():
 		return message.SizeLimitCeiling

@@ -64,7 +64,7 @@ func (t *txn) runTwoPhaseCommit(ctx context.Context, decision message.Decision) 
 		return 0, err
 	}
 	// A load that cannot fit must not fill the disks with intents first.
-	if t.writes.totalSize > t.database.getMaxOnePhaseSize() && decision.SizeLimit != message.SizeLimitNone && t.growth.mayExceedStorageBudget() {
+	if t.writes.totalSize > t.database.getMaxOnePhaseSize() && !decision.SizeLimit.IsCheckedAtStatements() && t.growth.mayExceedStorageBudget() {
 		if err := t.growth.checkGrowth(ctx, decision); err != nil {
 			return 0, err
 		}

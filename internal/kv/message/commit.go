@@ -14,9 +14,14 @@ const (
 	SizeLimitBudget SizeLimit = iota
 	// SizeLimitCeiling is admission.GetStorageCeiling.
 	SizeLimitCeiling
-	// SizeLimitNone is for a block whose statements have been checked and have reserved their growth.
+	// SizeLimitNone is for a block whose statements have been checked.
 	SizeLimitNone
+	// SizeLimitReserved is SizeLimitNone for a block that has reserved its growth. If home has lost that reservation, the ceiling applies.
+	SizeLimitReserved
 )
+
+// IsCheckedAtStatements reports whether the storage budget does not apply to the commit.
+func (l SizeLimit) IsCheckedAtStatements() bool { return l == SizeLimitNone || l == SizeLimitReserved }
 
 // Decision is what home records of any commit, besides its outcome.
 type Decision struct {

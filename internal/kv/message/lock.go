@@ -292,6 +292,8 @@ type LockOwner struct {
 	// YieldedTo are the transactions whose reads have passed this one's write locks.
 	YieldedTo    []uint64
 	IsTerminated bool
+	// ReservedSize is the growth that CheckGrowth has reserved.
+	ReservedSize int64
 }
 
 func codeLockOwner(c *coder, owner *LockOwner) {
@@ -303,4 +305,5 @@ func codeLockOwner(c *coder, owner *LockOwner) {
 	codeInteger(c, 6, &owner.IdleTime)
 	codeRecords(c, 7, &owner.YieldedTo, func(c *coder, txnID *uint64) { codeInteger(c, 1, txnID) })
 	codeBool(c, 8, &owner.IsTerminated)
+	codeInteger(c, 9, &owner.ReservedSize)
 }

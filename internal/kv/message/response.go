@@ -77,6 +77,8 @@ const (
 	StatusDiskFull
 	// StatusRowExceedsMemory refuses a huge row, whose command a node with less than the advised memory could not hold.
 	StatusRowExceedsMemory
+	// StatusReservationLost refuses a commit with SizeLimitReserved, whose space other transactions have taken.
+	StatusReservationLost
 )
 
 var statusNames = [...]string{
@@ -85,7 +87,7 @@ var statusNames = [...]string{
 	"throttled", "storage full", "sequence exhausted", "internal", "unsupported request type",
 	"locks lost", "idle holder", "terminated", "readers excluded",
 	"busy", "overloaded", "too large", "fenced", "replaced", "suspended", "delete protected", "disk full",
-	"row exceeds memory",
+	"row exceeds memory", "reservation lost",
 }
 
 func (s Status) Error() string {

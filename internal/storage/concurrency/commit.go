@@ -146,11 +146,12 @@ func (a *attempt) commit(commit *message.Commit) error {
 	pending := &proposal{
 		commitID: a.request.CommitID, mutations: commit.Mutations, isOnePhase: true,
 		checkLocked: func() error {
-			err := a.checkCommitLocksLocked(commit)
-			if invariants.Enabled && err == nil {
+			if err := a.checkCommitLocksLocked(commit); err != nil {
+				return err
+			} else if invariants.Enabled {
 				a.assertImpliedAbsencesLocked(commit.Mutations)
 			}
-			return err
+			return a.checkUnreservedCommitLocked(&commit.Decision, sizeDelta)
 		},
 		returnsValue: commit.ReturnsValue, deltas: deltas, omittedSize: omittedSize,
 		undos: make([][]byte, len(commit.Mutations)), sizeDelta: sizeDelta, usageDelta: sizeDelta,

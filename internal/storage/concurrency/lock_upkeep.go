@@ -86,8 +86,15 @@ func (a *attempt) adoptLocksLocked(home *view) error {
 	if stored.LockStatistics != nil {
 		a.getLocksLocked().ImportStatistics(stored.LockStatistics)
 	}
+	// Another leader may have given away the space of an earlier term's reservations.
+	a.tenant.deleteEndedReservationsLocked()
 	if a.tenant.locks != nil {
 		a.tenant.locks.Import(stored.LockOwners, home.leader.startedAt, a.now)
+		for _, owner := range stored.LockOwners {
+			if owner.ReservedSize > 0 {
+				a.tenant.reserveSizeLocked(owner.TxnID, owner.ReservedSize)
+			}
+		}
 		a.finishLockWorkLocked(0)
 	}
 	home.deleteStoredLocksLocked(a.now)
@@ -254,6 +261,11 @@ func (t *tenant) storeLocks(rangeLeader *leader) (isProposed bool) {
 		}
 	}
 	owners := slices.DeleteFunc(t.locks.Export(now), func(owner message.LockOwner) bool { return isDecided[owner.TxnID] })
+	if rangeLeader.server.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
+		for index := range owners {
+			owners[index].ReservedSize = t.reservedSizes[owners[index].TxnID]
+		}
+	}
 	var writer mvcc.Writer
 	home.deleteLockMarkerLocked(&writer)
 	if home.locksStoredAt != 0 {

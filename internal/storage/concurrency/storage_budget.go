@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -20,33 +21,68 @@ const measurementPollInterval = 10 * time.Millisecond
 
 var errDatabaseFull = errors.New("write exceeds the storage budget")
 
-// checkGrowth answers a statement whose transaction is large, one of many, or close to a limit on storage. The commit of a block is
-// not checked again, so its growth stays reserved for as long as it holds locks.
+// checkGrowth answers a statement whose transaction is large, one of many, or close to a limit on storage. The growth of a block
+// stays reserved for as long as it holds locks, so that its commit needs no check.
 func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 	if err := a.checkStorageBudget(&check.Decision, check.SizeDelta); err != nil {
 		return err
 	}
 	growth := check.SizeDelta - check.DroppedSize
 	return a.withLock(func() error {
-		t, totalSize := a.tenant, a.view.usage.StorageBytes+growth
-		maps.DeleteFunc(t.reservedSizes, func(txnID uint64, _ int64) bool { return txnID == a.request.TxnID || t.locks.Find(txnID) == nil })
+		delete(a.tenant.reservedSizes, a.request.TxnID)
+		requiredSize := growth
 		if growth <= 0 {
 			return nil
 		} else if growth <= storageGraceSize {
-			totalSize += unreservedAllowance
+			requiredSize += unreservedAllowance
 		}
-		for _, size := range t.reservedSizes {
-			totalSize += size
-		}
-		if totalSize > admission.GetStorageCeiling(a.header.Budget.MaxStorageSize) {
+		if a.exceedsCeilingLocked(requiredSize) {
 			return a.refuseWriteLocked()
 		}
-		if t.reservedSizes == nil {
-			t.reservedSizes = map[uint64]int64{}
-		}
-		t.reservedSizes[a.request.TxnID] = growth
+		a.tenant.reserveSizeLocked(a.request.TxnID, growth)
 		return nil
 	})
+}
+
+func (t *tenant) reserveSizeLocked(txnID uint64, size int64) {
+	if t.reservedSizes == nil {
+		t.reservedSizes = map[uint64]int64{}
+	}
+	t.reservedSizes[txnID] = size
+}
+
+// deleteEndedReservationsLocked keeps those of the transactions that hold locks.
+func (t *tenant) deleteEndedReservationsLocked() {
+	maps.DeleteFunc(t.reservedSizes, func(txnID uint64, _ int64) bool { return t.locks.Find(txnID) == nil })
+}
+
+// exceedsCeilingLocked reports whether growth does not fit beside the database's size and all reservations.
+func (a *attempt) exceedsCeilingLocked(growth int64) bool {
+	a.tenant.deleteEndedReservationsLocked()
+	totalSize := a.view.usage.StorageBytes + growth
+	for _, size := range a.tenant.reservedSizes {
+		totalSize += size
+	}
+	return totalSize > admission.GetStorageCeiling(a.header.Budget.MaxStorageSize)
+}
+
+// checkUnreservedCommitLocked keeps a commit without a reservation out of the space that other blocks have reserved.
+// It runs in the critical section that adds sizeDelta to the database's size.
+func (a *attempt) checkUnreservedCommitLocked(decision *message.Decision, sizeDelta int64) error {
+	growth := sizeDelta - decision.DroppedSize
+	if growth <= 0 || a.tenant.reservedSizes[a.request.TxnID] > 0 {
+		return nil
+	}
+	switch {
+	case decision.SizeLimit == message.SizeLimitReserved && a.exceedsCeilingLocked(growth):
+		a.recordRefusalLocked(kv.ResourceStorage)
+		return message.StatusReservationLost
+	// A block that its COMMIT has replayed has this limit.
+	case decision.SizeLimit == message.SizeLimitCeiling && growth > storageGraceSize &&
+		a.server.config.Settings.IsActive(clusterconfig.StorageReservationVersion) && a.exceedsCeilingLocked(growth):
+		return a.refuseWriteLocked()
+	}
+	return nil
 }
 
 // checkStorageBudget refuses a transaction that grows the database beyond decision.SizeLimit, or exceeds its write volume
@@ -55,7 +91,7 @@ func (a *attempt) checkStorageBudget(decision *message.Decision, sizeDelta int64
 	if err := a.checkDiskSpaceForHistory(decision, decision.WrittenSize-sizeDelta); err != nil {
 		return err
 	}
-	if decision.SizeLimit == message.SizeLimitNone || decision.WrittenSize == 0 && sizeDelta <= 0 {
+	if decision.SizeLimit.IsCheckedAtStatements() || decision.WrittenSize == 0 && sizeDelta <= 0 {
 		return nil
 	}
 	growth, maxSize, hasGrace := sizeDelta-decision.DroppedSize, a.header.Budget.MaxStorageSize, false

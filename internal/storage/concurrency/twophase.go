@@ -300,7 +300,11 @@ func (a *attempt) decide(decide *message.Decide) error {
 			own.isDeciding = false
 			return a.waitForHandoverLocked()
 		}
-		return nil
+		err := a.checkUnreservedCommitLocked(&decide.Decision, decide.SizeDelta)
+		if err != nil {
+			a.granted = current.removeRegistrationLocked(own, a.granted)
+		}
+		return err
 	}
 	return a.propose(pending, own.version, func(version kv.Version) {
 		a.writeDecisionLocked(pending, &decide.Decision, version)
