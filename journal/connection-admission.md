@@ -19,7 +19,7 @@ The database's name is encrypted, and the key exchange that reveals it is the ex
 
 The attributes are the peer's address, the source address and port of a PROXY header, and the TLS server name or, for a login, the database. A rank is the sum of their
 shares in the last second's arrivals. A value that everyone has adds the same to every rank, so any one attribute that differs separates a neighbor from a storm. Counts in place
-of shares would put a storm's first connections ahead of later neighbors. A forged PROXY header only changes the order, so the header needs no list of trusted proxies.
+of shares would put a storm's first connections ahead of later neighbors. A forged PROXY header [can put a storm first](bugs/forged-proxy-headers-outrank-neighbors.md), unless `--trusted-proxies` is set.
 
 Key exchanges and logins are separate steps. The logins of a database with an eighth of all logins get one turn in eight while key exchanges wait. That holds the connections of an app with
 bounded concurrency, which slows it down. Within a rank the newest step goes first. The dispatcher admits one step per two processors, and then yields through the network poller.

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"net"
+	"net/netip"
 	"os"
 	"time"
 
@@ -65,6 +66,8 @@ type nodeFlags struct {
 	AllowPlaintext bool   `group:"Security" help:"Accept plaintext SQL and HTTP off loopback, as behind a proxy that terminates TLS."`
 	AdminTokenFile string `group:"Security" type:"existingfile" placeholder:"FILE" help:"Admin tokens, one per line, that replace the generated one; reloaded when it changes."`
 
+	TrustedProxies []netip.Prefix `group:"Security" placeholder:"CIDR" help:"Networks of the load balancers whose PROXY headers order new SQL connections. Default: all."`
+
 	Backup backupFlags `embed:"" group:"Backup"`
 
 	LogLevel  slog.Level `group:"Logging" default:"info" help:"One of debug, info, warn, error."`
@@ -97,7 +100,7 @@ func (f nodeFlags) makeLogger() *slog.Logger {
 }
 
 func (f nodeFlags) loadSecurity(logger *slog.Logger) (security process.Security, err error) {
-	security.AllowsPlaintext = f.AllowPlaintext
+	security.AllowsPlaintext, security.TrustedProxies = f.AllowPlaintext, f.TrustedProxies
 	if f.TLSCertFile != "" {
 		err = security.LoadCertificate(f.TLSCertFile, f.TLSKeyFile, clock.System, logger)
 	}

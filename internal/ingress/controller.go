@@ -9,6 +9,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -39,6 +40,8 @@ type Config struct {
 	// MaxSessionlessCount bounds the connections that have not authenticated, and separately the idle HTTP connections.
 	// Each further one closes an old one with common attributes, so that silent clients cannot lock others out.
 	MaxSessionlessCount int
+	// TrustedProxies has the peers whose Ticket.SetOrigin counts. If it is empty, that of every peer does.
+	TrustedProxies []netip.Prefix
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -102,15 +105,23 @@ func (c *Controller) Register(socket net.Conn) *Ticket {
 	// An address of another network than TCP counts as the zero address.
 	peer, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
 	local, _ := netip.ParseAddrPort(socket.LocalAddr().String())
-	t.SetOrigin(peer.Addr(), local.Port())
+	t.setOrigin(peer.Addr(), local.Port())
 	t.values[attributePeer] = t.values[attributeSource]
 	t.moveTo(&c.unauthenticated)
 	return t
 }
 
-// SetOrigin sets the client's address, and the port to which it has connected, as a proxy reports them. They need not be trusted:
-// they only order the queue, in which the proxy's own address still counts.
+// SetOrigin sets the client's address, and the port to which it has connected, as the peer reports them. It ignores a peer outside
+// Config.TrustedProxies, whose invented values would be rarer than those of any honest client.
 func (t *Ticket) SetOrigin(source netip.Addr, destinationPort uint16) {
+	peer, _ := netip.ParseAddrPort(t.socket.RemoteAddr().String())
+	containsPeer := func(network netip.Prefix) bool { return network.Contains(peer.Addr().WithZone("")) }
+	if proxies := t.controller.config.TrustedProxies; len(proxies) == 0 || slices.ContainsFunc(proxies, containsPeer) {
+		t.setOrigin(source, destinationPort)
+	}
+}
+
+func (t *Ticket) setOrigin(source netip.Addr, destinationPort uint16) {
 	if source = source.Unmap(); source.Is6() {
 		source = netip.PrefixFrom(source, ipv6PrefixLength).Masked().Addr()
 	}

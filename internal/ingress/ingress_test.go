@@ -242,3 +242,32 @@ func TestRequestWithoutCredentialsDelaysTheNextOne(t *testing.T) {
 		})
 	}
 }
+
+// peerSocket is a connection from peer.
+type peerSocket struct {
+	net.Conn
+	peer string
+}
+
+func (s peerSocket) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(s.peer)} }
+
+func TestUntrustedOriginsDoNotOutrankNeighbors(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := startQueueTest(t, 1000)
+		q.controller.config.TrustedProxies = []netip.Prefix{netip.MustParsePrefix("10.0.0.0/24")}
+		addStep := func(label, peer string, origin uint8) {
+			_, server := net.Pipe()
+			ticket := q.controller.Register(peerSocket{server, peer})
+			ticket.SetOrigin(netip.AddrFrom4([4]byte{192, 0, 2, origin}), 6000+uint16(origin))
+			ticket.QueueKeyExchange("", func(error) { q.admitted = append(q.admitted, label) })
+		}
+		for index := range uint8(100) {
+			addStep("storm", "10.0.1.1", index+2)
+			addStep("storm", "10.0.1.1", index+102)
+			addStep("neighbor", "10.0.0.1", 0)
+		}
+		addStep("rare neighbor", "10.0.0.1", 1)
+		addStep("neighbor", "10.0.0.1", 0)
+		require.Equal(t, slices.Concat([]string{"rare neighbor"}, slices.Repeat([]string{"neighbor"}, 50)), q.endYields(51*yieldCount))
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"os"
 	"strings"
 
@@ -18,6 +19,8 @@ type Security struct {
 	TLSConfig *tls.Config
 	// AllowsPlaintext permits plaintext on addresses other than loopback.
 	AllowsPlaintext bool
+	// TrustedProxies has the peers whose PROXY headers order new connections. If it is empty, those of all peers do.
+	TrustedProxies []netip.Prefix
 
 	// adminTokens is nil if no token file is configured.
 	adminTokens *reloader[[]string]

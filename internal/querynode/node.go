@@ -163,6 +163,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 		NodeAddress:        config.AdvertiseAddress,
 		MemoryLimit:        config.QueryMemoryLimit,
 		DisableRowBatching: config.DisableRowBatching,
+		TrustedProxies:     config.Security.TrustedProxies,
 	})
 	n.sqlServer = pgwire.NewServer(pgwire.Options{
 		Engine:         n.engine,

@@ -17,6 +17,7 @@ package sql
 import (
 	"cmp"
 	"log/slog"
+	"net/netip"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
@@ -60,6 +61,8 @@ type Options struct {
 	MaxConnectionCount int
 	// MaxNodeConnectionCount is the number of sessions of all databases. It defaults to what fits in half of MemoryLimit.
 	MaxNodeConnectionCount int
+	// TrustedProxies is ingress.Config.TrustedProxies.
+	TrustedProxies []netip.Prefix
 	// DisableRowBatching commits every autocommit update of a contended row by itself. It exists to measure what
 	// batching gains; see journal/hot-row-batching.md.
 	DisableRowBatching bool
@@ -108,6 +111,7 @@ func NewEngine(options Options) *Engine {
 		}),
 		ingress: ingress.NewController(ingress.Config{
 			Processors: scheduler, MaxSessionlessCount: getMaxSessionlessCount(options.MaxNodeConnectionCount), Registerer: options.Registerer,
+			TrustedProxies: options.TrustedProxies,
 		}),
 		tenants:        newTenantRegistry(options, memory, metrics),
 		compilerCaches: compiler.NewCaches(options.getCacheSize()/2, metrics.parseCount, metrics.planCount),

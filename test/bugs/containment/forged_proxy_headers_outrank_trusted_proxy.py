@@ -1,0 +1,5 @@
+"""A storm that invents PROXY headers does not go ahead of the connections from a load balancer in --trusted-proxies."""
+from cluster import run_case
+from proxy_storm_steps import check_neighbors
+
+run_case(lambda: check_neighbors(has_trusted_proxies=True))
