@@ -12,6 +12,8 @@ const (
 	// The allowance is maxOutlierDeficit, and is refilled by the cost of cheap statements over outlierDivisor.
 	maxOutlierDeficit, outlierDivisor = 3 * MinExpensiveCost, 20
 	maxUnreportedExpensiveCost        = 5 * MinExpensiveCost
+	// A text is parsed once, and planned once for its description and once for its arguments.
+	maxCompilationCount, maxCompilationCost = 3, 5 * MinExpensiveCost
 )
 
 // Classifier separates the expensive statements of one database on one query node from the cheap ones. A statement's cost is
@@ -21,8 +23,13 @@ type Classifier struct {
 	unreportedCost, outlierDeficit atomic.Int64
 
 	mutex sync.Mutex
-	// history has the statements that have started since the level became LevelOnlyCheap.
-	history statementHistory
+	// histories have the statements that have started since the level became LevelOnlyCheap. Accesses by key have their own,
+	// so that no number of other expensive texts refuses them.
+	histories [2]statementHistory
+}
+
+func (c *Classifier) getHistoryLocked(key statementKey) *statementHistory {
+	return &c.histories[key.shape&keyAccessBit]
 }
 
 // SetLevel follows a reply of home.
@@ -34,7 +41,7 @@ func (c *Classifier) SetLevel(level BudgetLevel) {
 	defer c.mutex.Unlock()
 	c.level.Store(uint32(level))
 	if level&LevelOnlyCheap == 0 {
-		c.history = statementHistory{}
+		clear(c.histories[:])
 	}
 }
 
@@ -77,9 +84,9 @@ func (c *Classifier) recordExecution(key statementKey, cost Cost, isExpensive bo
 	switch {
 	case !c.hasLevel(LevelOnlyCheap):
 	case isExpensive:
-		c.history.recordExpensive(key, cost)
+		c.getHistoryLocked(key).recordExpensive(key, cost)
 	default:
-		c.history.recordCheap(key, cost)
+		c.getHistoryLocked(key).recordCheap(key, cost)
 	}
 }
 
@@ -94,6 +101,8 @@ type classifiedStatement struct {
 	// hasRun is set by StepStatement and StartCommit. isCommit is set if the work began with the latter.
 	hasRun, isCommit bool
 	isExempt         bool
+	// hasCompilationAllowance is set by AllowCompilation.
+	hasCompilationAllowance bool
 }
 
 func (s *classifiedStatement) getOwnStartCost() Cost { return s.startCost - s.startStalledCost }
@@ -140,6 +149,24 @@ func (m *Meter) NameStatement(text string, argumentHash uint64) {
 	if m.NeedsName() {
 		m.statement.key = makeStatementKey(text, argumentHash)
 	}
+}
+
+// MarkKeyAccess follows a NameStatement that had an effect, for a text that may access rows only by key.
+func (m *Meter) MarkKeyAccess() { m.statement.key.shape |= keyAccessBit }
+
+// AllowCompilation precedes the parsing or planning of a named statement. That cost does not recur, so it must not make a debt refuse
+// a text whose executions are cheap. A shape gets the allowance for its first maxCompilationCount expensive uses.
+func (m *Meter) AllowCompilation() {
+	if key, classifier := m.statement.key, m.statement.classifier; key.shape != 0 {
+		classifier.mutex.Lock()
+		defer classifier.mutex.Unlock()
+		m.statement.hasCompilationAllowance = classifier.getHistoryLocked(key).deficits[key.shape].expensiveCount < maxCompilationCount
+	}
+}
+
+// IsWithinCompilationAllowance reports whether the statement is admitted as a cheap one, although it may be charged as an expensive one.
+func (m *Meter) IsWithinCompilationAllowance() bool {
+	return m.statement.hasCompilationAllowance && m.GetTotalCost()-m.statement.startCost < maxCompilationCost
 }
 
 // RecordWrite attributes the work of the transaction's COMMIT to the running statement.
@@ -194,5 +221,5 @@ func (m *Meter) IsExpectedExpensive() bool {
 	classifier := m.statement.classifier
 	classifier.mutex.Lock()
 	defer classifier.mutex.Unlock()
-	return classifier.history.isExpectedExpensive(m.statement.key)
+	return classifier.getHistoryLocked(m.statement.key).isExpectedExpensive(m.statement.key)
 }

@@ -161,3 +161,38 @@ func TestRefusalKeepsTheCostOfEarlierStatements(t *testing.T) {
 	}
 	require.Equal(t, 41*RequestUnit, meter.TakeUnreportedCost())
 }
+
+func TestExpensiveAccessesByKeyAreBoundedSeparately(t *testing.T) {
+	var classifier Classifier
+	classifier.SetLevel(LevelOnlyCheap)
+	for length := range maxExpensiveShapeCount {
+		runClassified(&classifier, strings.Repeat("x", 1+length), 1000)
+	}
+	for length := range 2 * maxExpensiveShapeCount {
+		meter := NewUnlimitedMeter()
+		meter.SetClassifier(&classifier)
+		meter.NameStatement(strings.Repeat("y", 1+length), 0)
+		meter.MarkKeyAccess()
+		require.Equal(t, length >= maxExpensiveShapeCount, meter.IsExpectedExpensive(), "length %d", length)
+		meter.Charge(1000 * RequestUnit)
+		meter.SwitchStatement()
+	}
+}
+
+func TestCompilationAllowanceIsBoundedInCostAndCount(t *testing.T) {
+	var classifier Classifier
+	classifier.SetLevel(LevelOnlyCheap)
+	meter := NewUnlimitedMeter()
+	meter.SetClassifier(&classifier)
+	for index := range maxCompilationCount + 1 {
+		meter.NameStatement(fmt.Sprint("scan ", index), 0)
+		require.False(t, meter.IsWithinCompilationAllowance())
+		meter.AllowCompilation()
+		meter.Charge(maxCompilationCost - RequestUnit)
+		require.Equal(t, index < maxCompilationCount, meter.IsWithinCompilationAllowance(), "index %d", index)
+		meter.Charge(RequestUnit)
+		require.False(t, meter.IsWithinCompilationAllowance())
+		meter.SwitchStatement()
+	}
+	require.Equal(t, (maxCompilationCount+1)*maxCompilationCost, classifier.TakeExpensiveCost())
+}

@@ -10,7 +10,7 @@ const (
 	minExpensiveCount = 2
 	// All statements of a shape are after minShapeExpensiveCount executions that have cost maxShapeDeficit more than its cheap ones.
 	minShapeExpensiveCount, maxShapeDeficit = 32, 25 * MinExpensiveCost
-	// All unknown shapes are while maxExpensiveShapeCount shapes have a deficit.
+	// All unknown shapes of a history are while maxExpensiveShapeCount shapes have a deficit.
 	maxExpensiveShapeCount = 32
 	// maxHistorySize bounds the statements, and the cheap shapes, of a statementHistory.
 	maxHistorySize = 256
@@ -21,10 +21,13 @@ const (
 // statementKey has the hashes of a statement's shape, and of its exact text and arguments. The latter is zero for a COMMIT.
 type statementKey struct{ shape, statement uint64 }
 
+// keyAccessBit is set in the shape of a text that may access rows only by key.
+const keyAccessBit = 1
+
 var keySeed = maphash.MakeSeed()
 
 func makeStatementKey(text string, argumentHash uint64) statementKey {
-	return statementKey{shape: hashShape(text), statement: maphash.String(keySeed, text) ^ argumentHash}
+	return statementKey{shape: hashShape(text) &^ keyAccessBit, statement: maphash.String(keySeed, text) ^ argumentHash}
 }
 
 // hashShape ignores literals, parameters and the punctuation of their lists, so that texts which differ only in those are equal.

@@ -52,7 +52,7 @@ func (a *costAccount) attachProgress(request *message.Request) {
 	request.Stage, request.Cost = a.stage, a.meter.TakeUnreportedCost()
 	if a.meter.IsCommitting() || a.meter.IsExempt() {
 		request.Stage = admission.StageCommit
-	} else if a.stage == admission.StageRunning {
+	} else if a.stage == admission.StageRunning && !a.meter.IsWithinCompilationAllowance() {
 		request.StatementCost = a.meter.GetTotalCost() - a.statementStartCost
 		// A statement can span transactions. Whatever is charged as expensive must be admitted as expensive.
 		if a.meter.IsExpensive() {

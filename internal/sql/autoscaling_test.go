@@ -126,3 +126,18 @@ func TestLongRolePasswordIsRefused(t *testing.T) {
 	connection.Run("CREATE ROLE member LOGIN PASSWORD '" + password + "'")
 	require.Equal(t, "54000", connection.TryRun("ALTER ROLE member PASSWORD 'x"+password+"'"))
 }
+
+func TestManyExpensiveTextsSpareNewAccessesByKey(t *testing.T) {
+	connection := sqltest.Connect(t, createElasticDatabase(t, 1))
+	connection.Run("CREATE TABLE item (id int PRIMARY KEY, quantity int)")
+	for length := range 100 {
+		text := fmt.Sprintf("SELECT count(*) AS x%s FROM generate_series(1, 10000000000)", strings.Repeat("x", length))
+		require.Equal(t, "53400", connection.TryRun(text))
+	}
+	for _, text := range []string{
+		"INSERT INTO item (id, quantity) VALUES (1, 1)", "SELECT * FROM item WHERE id = 1", `SELECT "item"."id" FROM "item" WHERE "id" IN (1, 2) LIMIT 1`,
+		"UPDATE item SET quantity = quantity + 1 WHERE id = 1 RETURNING *", "DELETE FROM item WHERE id = -1",
+	} {
+		require.Empty(t, connection.TryRun(text), text)
+	}
+}

@@ -170,3 +170,22 @@ func TestUnlockInFromClauseIsNeverThrottled(t *testing.T) {
 		assert.Equal(t, "53400", holder.TryRun("SELECT * FROM "+source), source)
 	}
 }
+
+func TestConditionalUnlockIsNeverThrottled(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabaseWithBudget("app", admission.Budget{RUPerSecond: 1, BurstRU: 5000, MaxStorageSize: 1 << 30})
+	holder := sqltest.Connect(t, url)
+	holder.Run("SELECT pg_advisory_lock(1), pg_advisory_lock(2), pg_advisory_lock(3), pg_advisory_lock(4), pg_advisory_lock(hashtext('job:5'))")
+	require.Equal(t, "53400", holder.TryRun("SELECT count(*) FROM generate_series(1, 10000000000)"))
+	for _, expression := range []string{
+		"CASE WHEN pg_advisory_unlock(1) THEN true ELSE false END", "coalesce(pg_advisory_unlock(1 + 1), false) AND 1 IS NOT NULL",
+		"pg_advisory_unlock(3::smallint) WHERE 1 < 2", "pg_advisory_unlock(hashtext('job:' || 5)) = true",
+	} {
+		assert.Equal(t, "t", holder.Run("SELECT "+expression), expression)
+	}
+	result := holder.ExecParams(t.Context(), "SELECT CASE WHEN $1 THEN pg_advisory_unlock($2) END", [][]byte{[]byte("t"), []byte("4")}, nil, nil, nil).Read()
+	require.NoError(t, result.Err)
+	assert.Equal(t, "t", string(result.Rows[0][0]))
+	for _, condition := range []string{"md5('a') = ''", "(SELECT true)", "'1' = 1e100000", "'1e100000' = 1.5", strings.Repeat("'a' || ", 9) + "'a' = ''"} {
+		assert.Equal(t, "53400", holder.TryRun("SELECT CASE WHEN "+condition+" THEN pg_advisory_unlock(1) END"), condition)
+	}
+}

@@ -217,7 +217,7 @@ func (e *Executor) checkBudget(p *portal.Portal) error {
 	meter := e.environment.Meter
 	meter.SwitchStatement()
 	if meter.NeedsName() {
-		meter.NameStatement(p.Statement.Text, hashArguments(p.Arguments))
+		e.Compiler.NameStatement(p.Statement.Text, hashArguments(p.Arguments))
 	}
 	return e.connection.CheckBudget()
 }
@@ -300,10 +300,10 @@ func (e *Executor) bindAndStartQuery(p *portal.Portal, node *pg.Node, command st
 // maxExemptArgumentSize bounds the arguments of an unlock query that the budget does not refuse.
 const maxExemptArgumentSize = 4 << 10
 
-// hasCheapArguments reports whether the arguments of p are integers or short strings.
+// hasCheapArguments reports whether the arguments of p are integers, booleans or short strings.
 func hasCheapArguments(p *portal.Portal, compiled *exec.Statement) bool {
 	return p.GetArgumentSize() <= maxExemptArgumentSize && !slices.ContainsFunc(compiled.ParameterTypes, func(t *types.Type) bool {
-		return t != nil && t.Family != types.FamilyInt && t.Family != types.FamilyText
+		return t != nil && t.Family != types.FamilyInt && t.Family != types.FamilyBool && t.Family != types.FamilyText
 	})
 }
 

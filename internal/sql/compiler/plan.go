@@ -127,8 +127,7 @@ func (c *Compiler) loadPlan(key planKey, textHash uint64, build func(entry *cach
 	cached, _ := c.caches.plans.Get(hash)
 	if !cached.hasInputs(key, searchPath) {
 		if !isExemptQuery(key.text) {
-			c.environment.Meter.NameStatement(key.text, 0)
-			if err := c.checkBudget(); err != nil {
+			if err := c.admitCompilation(key.text); err != nil {
 				return nil, err
 			}
 		}

@@ -201,11 +201,17 @@ func (c *Compiler) ParseHashed(text string, hash uint64) (*Query, error) {
 	return parsed, nil
 }
 
+// admitCompilation precedes the parsing or planning of text.
+func (c *Compiler) admitCompilation(text string) error {
+	c.NameStatement(text, 0)
+	c.environment.Meter.AllowCompilation()
+	return c.checkBudget()
+}
+
 func (c *Compiler) parseQuery(text string, hash uint64) (*Query, error) {
 	isExempt := isExemptFromBudget(text)
 	if !isExempt {
-		c.environment.Meter.NameStatement(text, 0)
-		if err := c.checkBudget(); err != nil {
+		if err := c.admitCompilation(text); err != nil {
 			return nil, err
 		}
 	}
