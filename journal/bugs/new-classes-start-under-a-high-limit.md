@@ -32,3 +32,6 @@ CI runs the client applications after the simulations, which occupy all cores.
 
 An app with many classes of long blocks is slow at first. In a test by an independent tester (a model), eight clients with 20 classes of 100 ms blocks ran about 10 blocks/s for 16 s, against 25 to 70 on 063643c6.
 The expected failure is test/bugs/transactions/many_new_classes_start_serially.
+
+Crediting each safe block to all waiting classes would not help: the clients reach each new class together, so any trial of several blocks per class keeps them serial.
+Only a decision for the whole database would, such as a lower `varyingClassScore` for long blocks. That also ends the protection of an app like Payload with several collections. Neither was built.
