@@ -71,7 +71,7 @@ func isUnlockQuery(text string) (hasUnlock bool) {
 		switch {
 		case token.Kind == parser.TokenEnd:
 			// A string that is coerced to numeric can have an exponent.
-			return hasUnlock && !(hasString && hasNumeric) && concatenationCount <= maxConcatenationCount
+			return hasUnlock && (!hasString || !hasNumeric) && concatenationCount <= maxConcatenationCount
 		case previous.Text == ";":
 			return false
 		case token.Text == "*" && previous.IsKeyword("select"):
