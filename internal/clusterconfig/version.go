@@ -38,7 +38,7 @@ const (
 	ImageJournalVersion Version = 6
 	// RequiredUploadVersion adds message.AwaitBackup.IsRequired.
 	RequiredUploadVersion Version = 6
-	// SuccessorVersion adds membership.Member.IsUnmoved, and the procedure that lists a node's replaced peers.
+	// SuccessorVersion adds the procedure that lists a node's replaced peers.
 	SuccessorVersion Version = 6
 	// DeduplicationVersion lets the log compress a batch above 1 MiB.
 	DeduplicationVersion Version = 6

@@ -17,8 +17,6 @@ type Member struct {
 	StartID uint64 `json:"start"`
 	// StartCount is the number of the node's starts, which orders its addresses.
 	StartCount uint64 `json:"start_count"`
-	// IsUnmoved means that the node has had Address in every start since it joined. It needs clusterconfig.SuccessorVersion.
-	IsUnmoved bool `json:"unmoved,omitempty"`
 	// StartTime is the wall time in Unix milliseconds. It only orders the nodes at one address, until gossip finds one down.
 	StartTime  int64 `json:"start_time"`
 	IsDraining bool  `json:"draining,omitempty"`

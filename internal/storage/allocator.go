@@ -37,14 +37,6 @@ func (a *allocator) allocateNodeID(ctx context.Context) (kv.NodeID, error) {
 	return kv.NodeID(first), err
 }
 
-// readLastNodeID returns an upper bound of the node IDs that were allocated before the call.
-func (a *allocator) readLastNodeID(ctx context.Context) (kv.NodeID, error) {
-	txn := a.begin()
-	defer txn.Rollback()
-	state, err := txn.GetSequence(ctx, nodeSequence.ID)
-	return kv.NodeID(state.LastValue), err
-}
-
 func (a *allocator) allocateRangeID(ctx context.Context) (kv.RangeID, error) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()

@@ -51,8 +51,6 @@ type nodeRecord struct {
 	Peers map[kv.NodeID]peerRecord `json:",omitempty"`
 	// StartCount is membership.Member.StartCount.
 	StartCount uint64
-	// JoinAddress is the address of the first start, until a start has another. Earlier releases drop it, which only prolongs a peer's wait.
-	JoinAddress string `json:",omitempty"`
 	// VersionClockOrigin is the earliest wall time at which the version clock seems to have been zero.
 	VersionClockOrigin time.Time `json:",omitzero"`
 }

@@ -216,11 +216,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 		return fmt.Errorf("cannot use %s: %w", n.config.DataDirectory, err)
 	}
 	if err := n.updateRecord(func(record *nodeRecord) error {
-		if record.StartCount++; record.StartCount == 1 {
-			record.JoinAddress = n.address
-		} else if record.JoinAddress != n.address {
-			record.JoinAddress = ""
-		}
+		record.StartCount++
 		return nil
 	}); err != nil {
 		return err
@@ -231,7 +227,6 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	local := membership.Member{
 		NodeID: n.id, Address: n.address, FailureDomain: n.config.FailureDomain, StartID: rand.Uint64(),
 		StartCount: record.StartCount, StartTime: time.Now().UnixMilli(), IsDraining: record.IsDraining,
-		IsUnmoved: record.JoinAddress != "" && n.settings.IsActive(clusterconfig.SuccessorVersion),
 	}
 	n.router = routing.NewRouter(n.endpoint, []string{n.address})
 	if err := n.followBackupSetting(ctx, record.Identity.ClusterID); err != nil {

@@ -3,7 +3,6 @@ package storage
 import (
 	"context"
 	"slices"
-	"sync"
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/clusterconfig"
@@ -22,8 +21,6 @@ type peerRecord struct {
 	Address string
 	// StartCount identifies the peer's last start that gossip listed as live. It is zero if there was none.
 	StartCount uint64 `json:",omitempty"`
-	// LastNodeID was read after that start, so a node with a higher ID has joined later. It is zero until the read has succeeded.
-	LastNodeID kv.NodeID `json:",omitempty"`
 	// IsAddressReused means that an existing node has moved to Address, so that a later node there does not replace the peer.
 	IsAddressReused bool `json:",omitempty"`
 	// IsReplaced means that a node has joined the cluster at Address or, if that is empty, at any address.
@@ -40,8 +37,6 @@ func (n *node) trackReplacedPeers(ctx context.Context) {
 		if n.store.IsWithheld() {
 			n.reportReplacedPeers(ctx, peers, view)
 			n.queryReplacedPeers(ctx, peers, view)
-		} else if n.fillLastNodeIDs(ctx, peers) {
-			isChanged = true
 		}
 		if isChanged {
 			if err := n.updateRecord(func(record *nodeRecord) error {
@@ -57,25 +52,6 @@ func (n *node) trackReplacedPeers(ctx context.Context) {
 		case <-clock.AfterAligned(witnessInterval):
 		}
 	}
-}
-
-// fillLastNodeIDs reports whether it has set a missing peerRecord.LastNodeID.
-func (n *node) fillLastNodeIDs(ctx context.Context, peers map[kv.NodeID]peerRecord) bool {
-	ctx, cancel := context.WithTimeout(ctx, witnessInterval)
-	defer cancel()
-	readLastNodeID, isChanged := sync.OnceValues(func() (kv.NodeID, error) { return n.allocator.readLastNodeID(ctx) }), false
-	for nodeID, peer := range peers {
-		if peer.StartCount == 0 || peer.LastNodeID != 0 {
-			continue
-		}
-		var err error
-		if peer.LastNodeID, err = readLastNodeID(); err != nil {
-			n.logger.Debug("cannot read the last node ID", "error", err)
-			return false
-		}
-		peers[nodeID], isChanged = peer, true
-	}
-	return isChanged
 }
 
 func (n *node) handleListReplacedPeers(context.Context, control.None) (map[kv.NodeID]uint64, error) {
@@ -175,9 +151,8 @@ func updatePeerRecords(
 			record = peerRecord{Address: member.Address}
 		}
 		for _, other := range view.Members {
-			// A reboot may assign any address to a node, and the peer may have used the one at which an earlier node had joined.
-			hasJoinedLater := other.IsUnmoved && record.LastNodeID != 0 && other.NodeID > record.LastNodeID
-			isNew := (other.StartCount == 1 || hasJoinedLater) && other.NodeID > peer.NodeID
+			// Only in its first start is a node known to be at the address at which it joined. A reboot may assign it any other.
+			isNew := other.StartCount == 1 && other.NodeID > peer.NodeID
 			switch {
 			case !other.IsLive || other.NodeID == peer.NodeID || record.IsReplaced || record.IsAddressReused:
 			case other.Address == record.Address:

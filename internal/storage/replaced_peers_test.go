@@ -57,33 +57,6 @@ func TestOnlyANewNodeReplacesAPeer(t *testing.T) {
 	}
 }
 
-func TestRestartedSuccessorMustHaveJoinedAfterThePeersLastStart(t *testing.T) {
-	for name, test := range map[string]struct {
-		lastNodeID kv.NodeID
-		isUnmoved  bool
-		isReplaced bool
-	}{
-		"joined later at the address":   {5, true, true},
-		"joined later, and moved there": {5, false, false},
-		"joined earlier at the address": {6, true, false},
-		"unknown order":                 {0, true, false},
-	} {
-		stored := map[kv.NodeID]peerRecord{1: {Address: "a", StartCount: 2, LastNodeID: test.lastNodeID}}
-		other := membership.Member{NodeID: 6, Address: "a", StartCount: 2, IsUnmoved: test.isUnmoved, IsLive: true}
-		records, _ := updatePeerRecords(3, stored, []replica.PeerStatus{{NodeID: 1}}, membership.NewView([]membership.Member{other}))
-		require.Equal(t, test.isReplaced, records[1].IsReplaced, name)
-	}
-}
-
-func TestRestartOfAPeerResetsItsLastNodeID(t *testing.T) {
-	stored := map[kv.NodeID]peerRecord{1: {Address: "a", StartCount: 2, LastNodeID: 5}}
-	for startCount, expected := range map[uint64]peerRecord{2: stored[1], 3: {Address: "a", StartCount: 3}} {
-		view := membership.NewView([]membership.Member{{NodeID: 1, Address: "a", StartCount: startCount, IsLive: true}})
-		records, _ := updatePeerRecords(3, stored, []replica.PeerStatus{{NodeID: 1}}, view)
-		require.Equal(t, expected, records[1])
-	}
-}
-
 func TestLocalNodeReplacesOnlyThePeerAtItsAddress(t *testing.T) {
 	view := membership.NewView([]membership.Member{{NodeID: 1, Address: "a"}, {NodeID: 6, Address: "a", StartCount: 1, IsLive: true}})
 	records, _ := updatePeerRecords(6, nil, []replica.PeerStatus{{NodeID: 1}, {NodeID: 2}}, view)

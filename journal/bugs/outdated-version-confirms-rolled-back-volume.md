@@ -56,20 +56,11 @@ Seed 314 of `TestLargeDatabase` showed in 5 of 13 runs that a rebooted successor
 **Attempt, undone.** b6a51776 counted any node that has kept the address at which it joined. Another tester lost commits with it: such a node can have joined before the peer moved to that address
 (test/bugs/replication/returning_node_counts_as_successor).
 
-**Fix.** The evidence of a replacement is one fact: a node joined at the peer's address after the last start of the peer that this disk knows. A first start at that address shows it. Two more ways do now, from cluster version 6.
+**Second attempt, undone.** 90754ce4 also required an ID above the last that had been allocated when the peer's last start was seen. A third tester lost commits with it: the peer had moved, the new node had joined
+at its former address, and the volume was rolled back to before the move (test/bugs/replication/restarted_node_at_former_address_counts_as_successor). A rolled-back record cannot tell that from a replacement.
 
-| Evidence | Why it is the same fact |
-| --- | --- |
-| The node there gossips that it has never had another address, and its ID is above the peer record's `LastNodeID`. | `LastNodeID` is read from the sequence of node IDs after each new start of the peer was seen, and is unknown until then. A higher ID was allocated after that start began. Two processes cannot share an address, so the node joined after that start had ended. The record is one durable value, so a rollback restores the address and the ID together. |
-| A live peer has recorded the replacement, for the same or a later start of the replaced node. | It had one of the other two proofs, and this disk would have recorded the same if it had run then. A disk that has seen a later start ignores it. |
+**Fix.** From cluster version 6, a node adopts a live peer's record of the replacement, unless it has seen a later start of the replaced node. The local node counts in its first start like any other, because it has then joined at its address.
 
-The highest ID that gossip has shown was rejected as the bound: it misses a node that joined and stopped while this one was down.
-The local node now counts in its first start like any other, because it has then joined at its address. With a rolled-back volume at another address, it is neither in its first start nor unmoved.
+**Cost.** The wait remains if no live peer saw the successor's first start, as when both other voters were down then, and before the finalization. It is the safe side of that ambiguity, and `--accept-old-disk` ends it.
 
-The remaining risk is the one that the first start had: the peer returns after its successor has joined, commits with this node, and fails while this volume is rolled back to before that return.
-
-**Cost.** Each start of a peer costs one read of the system range and one flush of the engine. The wait remains if no live peer has recorded the replacement, and the successor has moved, joined under 063643c6, last started before the
-finalization, or the system range was unavailable from the peer's last start until this node stopped. Before the finalization, only a first start counts. `--accept-old-disk` ends the wait.
-
-**Tests.** `TestRebootedNodesRecognizeARestartedSuccessor` and `TestRebootedNodeLearnsOfASuccessorFromAPeer` each fail without their row. internal/storage/replaced_peers_test.go has the refusals.
-Seed 314 passed in 24 of 24 runs, and its skip is removed.
+**Tests.** The three cases, `TestRebootedNodeLearnsOfASuccessorFromAPeer`, and internal/storage/replaced_peers_test.go.
