@@ -40,8 +40,6 @@ const (
 	RequiredUploadVersion Version = 6
 	// SuccessorVersion adds the procedure that lists a node's replaced peers.
 	SuccessorVersion Version = 6
-	// DeduplicationVersion lets the log compress a batch above 1 MiB.
-	DeduplicationVersion Version = 6
 	// StorageReservationVersion adds message.SizeLimitReserved and message.LockOwner.ReservedSize.
 	StorageReservationVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.

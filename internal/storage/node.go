@@ -14,7 +14,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/backup"
-	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -326,7 +325,6 @@ func (n *node) openStore() (err error) {
 
 		AwaitsWitnesses:     true,
 		AcceptsOldDisk:      n.config.AcceptsOldDisk,
-		CanDeduplicate:      func() bool { return n.settings.IsActive(clusterconfig.DeduplicationVersion) },
 		MaxBacklogBytes:     int(n.config.planMemory().requestMemorySize),
 		MaxLogIndexBytes:    n.config.planMemory().logIndexSize,
 		TryRunAfterHandlers: n.endpoint.TryRunAfterHandlers,

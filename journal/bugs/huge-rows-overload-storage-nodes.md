@@ -42,13 +42,13 @@ A third attempt removed one suspect at a time, in builds that are not correct pr
 
 Only the command's size matters. A command that held the row once, for both the data and the change log, might gain up to a factor of four. It would change the log's format and still exceed 100 ms, so it was not built.
 
-A fourth attempt put the row into the log's entry once, as an S2 block with long copies, which the compressed form of a batch could already express. It is kept, from cluster version 6 on, because it saves memory (see below).
-The neighbors' p99 was 183, 161 and 222 ms with it, and 119, 181 and 118 without, in alternating runs. The engine's batch still holds every copy, and the loop now spends time on finding and expanding them.
+A fourth attempt put the row into the log's entry once, as an S2 block with long copies, which the compressed form of a batch could already express. It saved the leader's memory (see below), but was undone.
+The neighbors' p99 was 183, 161 and 222 ms with it, and 119, 181 and 118 without, in alternating runs. The engine's batch still held every copy, and the loop spent time on finding and expanding them.
 
 **Cost.** A node of 1 GiB leads about one insert of 14 MB per second, or half as many updates. A statement waits for its turn until its own timeout. A limit of 10 s failed 6 of 24 concurrent deletions
 on an idle cluster, as a tester (a model) showed with test/bugs/containment/huge_row_deletes_time_out.
 
-**Tests.** `TestDatabasesTakeTurnsAtHugeWrites`, `TestHugeRowIsReplicatedOnce`, `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt`, test/bugs/containment/storage_node_memory.
+**Tests.** `TestDatabasesTakeTurnsAtHugeWrites`, `TestSmallNodeRefusesToReplaceHugeRowButDeletesIt`, test/bugs/containment/storage_node_memory.
 test/bugs/containment/large_rows_delay_neighbor shows what remains.
 
 **Open.** At 62192f4, on an overloaded machine, test/bugs/containment/storage_node_memory saw 514 MiB with `--memory 512MiB` in its one run. Ten later runs had 404 to 470 MiB.
@@ -61,11 +61,12 @@ test/bugs/containment/storage_node_memory_with_full_caches fills the caches firs
 | --- | --- |
 | None | 616, 634 |
 | The loop keeps no scratch buffer of a huge command | 627, 628 |
-| **That, and the entry holds the row once** | 485, 512, 510, 520, 521 |
+| That, and the entry holds the row once | 485, 512, 510, 520, 521 |
 | Both, and a heap limit of 171 MiB in place of 239 | 519, 519, 521 |
 | Both, and a third of the block cache | 470, 531, 536 |
 | Both, and half of each cache | 505, 520, 524, 512 |
 | Both, half of each cache and the lower heap limit | 557, 474, 442 |
 
-Only the first two changes are kept. Each insert still makes its leader allocate about 700 MB in all, for its resent requests, the command, flushes, compactions and the backup's reads. In one sampled run the Go heap stayed within its limit, and
+None is kept. 6f78cf00 had the first two, and an independent tester (a model) showed that a follower then reached 529 to 650 MiB while it caught up, against 346 without them
+(test/bugs/containment/follower_exceeds_memory_during_catch_up). Each insert still makes its leader allocate about 700 MB in all, for its resent requests, the command, flushes, compactions and the backup's reads. In one sampled run the Go heap stayed within its limit, and
 the mappings outside it grew by 70 MiB, probably for the blocks of a compaction. Neither is bounded by an admission of commands, so a fix needs rows that are stored in chunks.

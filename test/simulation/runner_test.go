@@ -107,7 +107,9 @@ func runChildProcess(t *testing.T, testName string, seed uint64) {
 	_, err = logFile.Write(output)
 	require.NoError(t, err)
 	t.Log("log file:", logFile.Name())
-	if exitError != nil {
+	if strings.HasPrefix(testName, "TestOpenBug") && strings.Contains(string(output), "replication of every range has failed") {
+		t.Skip("expected failure")
+	} else if exitError != nil {
 		t.Fatalf("%v; repeat with: go test ./test/simulation -run %s -seed %d\n%.3000s", exitError, testName, seed, failureExpression.Find(output))
 	}
 }

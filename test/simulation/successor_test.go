@@ -15,6 +15,23 @@ import (
 // settlingDuration exceeds the time that gossip needs to spread a start or a failure, and a node to record it.
 const settlingDuration = 15 * time.Second
 
+// This is an expected failure, see journal/bugs/outdated-version-confirms-rolled-back-volume.md. It shows in about half of the seeds,
+// in which no live peer of the rebooted nodes has shared a range with the replaced one.
+func TestOpenBugRebootedNodesAwaitAnUnseenSuccessor(t *testing.T) {
+	runSeeds(t, func(s *simulation) {
+		c, voters := s.startClusterWithSpareNodes()
+		voters[0].CutPower(0)
+		voters[1].CutPower(0)
+		c.replaceDisk(voters[2])
+		voters[2].CutPower(0)
+		time.Sleep(settlingDuration)
+		for _, voter := range voters {
+			c.startNode(voter)
+		}
+		c.waitUntilReplicated()
+	})
+}
+
 // Only the remaining voter has seen the successor, as when the rebooted node is the successor itself.
 func TestRebootedNodeLearnsOfASuccessorFromAPeer(t *testing.T) {
 	runSeeds(t, func(s *simulation) {

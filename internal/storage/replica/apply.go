@@ -44,8 +44,6 @@ type applier struct {
 
 	bulk         bulkWriter
 	minBulkBytes int
-	// canDeduplicate is Config.CanDeduplicate.
-	canDeduplicate func() bool
 
 	lastCommitTick int
 
@@ -231,26 +229,16 @@ func (s *Store) addCommand(r *replica, progress *rangeProgress, entry *raftpb.En
 	if batch == nil {
 		return nil
 	}
-	encoded := decoder.ReadRest()
-	plain, err := s.applier.decompressBatch(encoded)
-	if err != nil {
+	entryBatch := &s.applier.entryBatch
+	if plain, err := s.applier.decompressBatch(decoder.ReadRest()); err != nil {
+		return err
+	} else if err := entryBatch.SetRepr(plain); err != nil {
 		return err
 	}
 	if invariants.Enabled {
-		checkCommandKeys(r, plain)
+		checkCommandKeys(r, entryBatch.Repr())
 	}
-	if len(plain) > maxScratchBytes && encoded[0] == compressedBatchTag && batch.Empty() {
-		return batch.SetRepr(plain)
-	}
-	entryBatch := &s.applier.entryBatch
-	if err := entryBatch.SetRepr(plain); err != nil {
-		return err
-	}
-	err = batch.Apply(entryBatch, nil)
-	if len(plain) > maxScratchBytes {
-		*entryBatch = pebble.Batch{}
-	}
-	return err
+	return batch.Apply(entryBatch, nil)
 }
 
 func (s *Store) addProgress(r *replica, progress *rangeProgress, batch *pebble.Batch) error {

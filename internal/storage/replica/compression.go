@@ -16,42 +16,29 @@ const (
 	maxCompressedBatchBytes = 1 << 20
 	// maxCompressionRatio is enforced by padding, because the limits on a replica's work and memory count the bytes of entries.
 	maxCompressionRatio = 4
-	// A scratch buffer above maxScratchBytes is not kept. It has spareBytes for the small writes that follow a huge one, which would
-	// otherwise copy it.
-	maxScratchBytes, spareBytes = 2 * maxCompressedBatchBytes, 64 << 10
 )
 
 // compressBatch compresses the batch at entry[offset:] in place, if that saves a quarter of it and leaves it to the bulk writer.
 func (a *applier) compressBatch(entry []byte, offset int) []byte {
 	size := len(entry) - offset
-	var compressed []byte
-	if size > maxCompressedBatchBytes && a.canDeduplicate != nil && a.canDeduplicate() {
-		compressed = deduplicateBatch(entry[offset:])
-	} else if size <= maxCompressedBatchBytes && size >= maxCompressionRatio*a.minBulkBytes {
-		a.compressionBuffer = slices.Grow(a.compressionBuffer[:0], s2.MaxEncodedLen(size))
-		compressed = s2.Encode(a.compressionBuffer[:cap(a.compressionBuffer)], entry[offset:])
+	if size < maxCompressionRatio*a.minBulkBytes || size > maxCompressedBatchBytes {
+		return entry
 	}
-	if compressed == nil || len(compressed) > size-size/4 {
+	a.compressionBuffer = slices.Grow(a.compressionBuffer[:0], s2.MaxEncodedLen(size))
+	compressed := s2.Encode(a.compressionBuffer[:cap(a.compressionBuffer)], entry[offset:])
+	if len(compressed) > size-size/4 {
 		return entry
 	}
 	entry = codec.AppendBytes(append(entry[:offset], compressedBatchTag), compressed)
 	return entry[:max(len(entry), offset+size/maxCompressionRatio)]
 }
 
-// decompressBatch returns the plain form of an entry's batch, which is valid until the next call. A decompressed one above
-// maxScratchBytes belongs to the caller.
-func (a *applier) decompressBatch(batch []byte) ([]byte, error) {
+// decompressBatch returns the plain form of an entry's batch, which is valid until the next call.
+func (a *applier) decompressBatch(batch []byte) (_ []byte, err error) {
 	if len(batch) == 0 || batch[0] != compressedBatchTag {
 		return batch, nil
 	}
 	decoder := codec.NewDecoder(batch[1:])
-	block := decoder.ReadBytes()
-	size, err := s2.DecodedLen(block)
-	if err != nil {
-		return nil, err
-	} else if size > maxScratchBytes {
-		return s2.Decode(make([]byte, size+spareBytes), block)
-	}
-	a.compressionBuffer, err = s2.Decode(a.compressionBuffer[:cap(a.compressionBuffer)], block)
+	a.compressionBuffer, err = s2.Decode(a.compressionBuffer[:cap(a.compressionBuffer)], decoder.ReadBytes())
 	return a.compressionBuffer, err
 }

@@ -51,8 +51,6 @@ type Config struct {
 
 	// LogSegmentBytes is the size of one log file. It defaults to 32 MiB.
 	LogSegmentBytes int
-	// CanDeduplicate reports whether clusterconfig.DeduplicationVersion is active. Nil means that it is not.
-	CanDeduplicate func() bool
 	// MinBulkBytes is the size from which a range's committed commands are written to the engine outside the loop. It
 	// defaults to 8 KiB.
 	MinBulkBytes int

@@ -121,12 +121,9 @@ func (s *Store) proposeCommands(r *replica) {
 		for ; count < len(waiting) && size < maxCoalescedBytes; count++ {
 			size += len(waiting[count].command.Batch)
 		}
-		entry := s.applier.appendCommandEntry(slices.Grow(s.applier.buffer[:0], size+spareBytes), r.boundsVersion, waiting[:count])
-		if cap(entry) <= maxScratchBytes {
-			s.applier.buffer = entry
-		}
+		s.applier.buffer = s.applier.appendCommandEntry(s.applier.buffer[:0], r.boundsVersion, waiting[:count])
 		// Raft copies the data. It refuses only after stepping down, and the next Ready then ends the leadership.
-		if r.rawNode.Propose(entry) != nil {
+		if r.rawNode.Propose(s.applier.buffer) != nil {
 			return
 		}
 		for index := range waiting[:count] {

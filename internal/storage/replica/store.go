@@ -121,7 +121,6 @@ func Open(config Config) (*Store, error) {
 	store.random = rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.NodeID)))
 	store.bootID = store.random.Uint64()
 	store.runLoopTask, store.proposalTask = store.runLoop, store.proposeSubmitted
-	store.applier.canDeduplicate = config.CanDeduplicate
 	store.applier.minBulkBytes = cmp.Or(config.MinBulkBytes, defaultMinBulkBytes)
 	store.directory.byID = make(map[kv.RangeID]*replica)
 	store.confirmer.initialize(store)
