@@ -107,7 +107,7 @@ type Lifecycle interface {
 	// RequireLatestSnapshot makes the next Read see every commit so far, or else fail with ErrConflict or ErrSchemaChanged.
 	RequireLatestSnapshot()
 	// CheckWrite is Check for a statement that returns no rows, which needs no round trip if it has left no condition or
-	// lock, and one of its requests has reached the home range.
+	// lock, and one of its requests has reached the home range. It includes CheckBulkConditions, for a bounded number of passes.
 	CheckWrite(ctx context.Context) error
 	// HasWrites reports whether the buffer holds anything that Commit must send.
 	HasWrites() bool

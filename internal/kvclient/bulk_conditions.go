@@ -17,12 +17,18 @@ type bulkConditions struct {
 	position kv.Savepoint
 	// Each of them holds at oldestVersion or a later version. All hold at snapshot, unless that is zero.
 	oldestVersion, snapshot kv.Version
+	// passCount is the number of times that CheckBulkConditions has found one of their indexes changed.
+	passCount int
 }
+
+// maxRowCountPassCount is the passCount from which CheckWrite omits CheckBulkConditions. Each statement of a streaming transaction
+// advances its snapshot, so a pipeline of updates would otherwise take one pass per statement.
+const maxRowCountPassCount = 4
 
 // add records conditions from position on that hold at version or later, and at snapshot unless that is zero.
 func (b *bulkConditions) add(position kv.Savepoint, version, snapshot kv.Version) {
 	if b.position == 0 {
-		*b = bulkConditions{position, version, snapshot}
+		*b = bulkConditions{position: position, oldestVersion: version, snapshot: snapshot}
 		return
 	}
 	b.position, b.oldestVersion = min(b.position, position), min(b.oldestVersion, version)
@@ -43,6 +49,7 @@ func (t *txn) CheckBulkConditions(ctx context.Context) error {
 		}
 		hasChanged, err := t.hasBufferedIndexChanged(ctx, min(c.bulk.oldestVersion, t.snapshot))
 		if err == nil && hasChanged {
+			c.bulk.passCount++
 			err = c.verifyBufferedConditions(ctx)
 		}
 		if hasStatus(err, message.StatusConditionFailed) || hasStatus(err, message.StatusTooOld) {
@@ -58,6 +65,8 @@ func (t *txn) CheckBulkConditions(ctx context.Context) error {
 			return err
 		}
 		c.bulk.oldestVersion, c.bulk.snapshot = cmp.Or(t.snapshot, c.bulk.oldestVersion), t.snapshot
+		// Each insert into a span of another snapshot would need this pass again.
+		c.emptySpans = slices.DeleteFunc(c.emptySpans, func(span emptySpan) bool { return span.snapshot != t.snapshot })
 		if t.locks.needsWriteLocks() {
 			c.bulk = bulkConditions{}
 		}

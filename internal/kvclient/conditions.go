@@ -36,7 +36,13 @@ type conditionSet struct {
 	conditionArena []byte
 	// emptySpans had no stored key during the current statement, so inserts into them need no verification before the
 	// commit.
-	emptySpans []keys.Span
+	emptySpans []emptySpan
+}
+
+// emptySpan had no stored key at the latest version when it was found, nor at snapshot unless that is zero.
+type emptySpan struct {
+	keys.Span
+	snapshot kv.Version
 }
 
 // HasPendingConditions implements kv.Txn.
@@ -215,13 +221,13 @@ func (c *conditionSet) addCondition(ctx context.Context, key []byte, added versi
 
 // verifyByEmptySpan reports whether condition is the absence of a key in c.emptySpans, and then records it as verified.
 func (c *conditionSet) verifyByEmptySpan(condition pendingCondition) bool {
-	index := slices.IndexFunc(c.emptySpans, func(span keys.Span) bool { return span.Contains(condition.mutation.Key) })
+	index := slices.IndexFunc(c.emptySpans, func(span emptySpan) bool { return span.Contains(condition.mutation.Key) })
 	if index < 0 || condition.mutation.Condition != message.ConditionAbsent {
 		return false
 	}
-	c.verified.add(c.emptySpans[index], message.ConditionAbsent, condition.position)
+	c.verified.add(c.emptySpans[index].Span, message.ConditionAbsent, condition.position)
 	if !c.txn.locks.needsWriteLocks() {
-		c.bulk.add(condition.position, c.verifiedAt, 0)
+		c.bulk.add(condition.position, c.verifiedAt, c.emptySpans[index].snapshot)
 	}
 	return true
 }
@@ -240,7 +246,7 @@ func (c *conditionSet) findEmptySpans(ctx context.Context) error {
 	}
 	for _, condition := range c.pending[len(c.pending)-sampleCount:] {
 		key := condition.mutation.Key
-		isKnown := slices.ContainsFunc(c.emptySpans, func(span keys.Span) bool { return keys.HaveSameIndex(key, span.Start) })
+		isKnown := slices.ContainsFunc(c.emptySpans, func(span emptySpan) bool { return keys.HaveSameIndex(key, span.Start) })
 		if isKnown || condition.mutation.Condition != message.ConditionAbsent {
 			continue
 		}
@@ -252,19 +258,35 @@ func (c *conditionSet) findEmptySpans(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		span := keys.MakeEnclosingIndexSpan(key).Intersect(destination.bounds)
-		body := &message.Read{Reads: []kv.Read{{Start: span.Start, End: span.End, Reverse: true, Limit: 1}}}
-		var response message.Response
-		if err := t.call(ctx, destination.clusterKey, &message.Request{Body: body, Snapshot: snapshot}, &response); err != nil {
+		span := emptySpan{Span: keys.MakeEnclosingIndexSpan(key).Intersect(destination.bounds), snapshot: t.snapshot}
+		err = c.excludeStoredKeys(ctx, destination, &span.Span, snapshot)
+		if err == nil && t.snapshot != 0 && t.snapshot != snapshot {
+			// This spares CheckBulkConditions its pass.
+			if err = c.excludeStoredKeys(ctx, destination, &span.Span, t.snapshot); hasStatus(err, message.StatusTooOld) {
+				span.snapshot, err = 0, nil
+			}
+		}
+		if err != nil {
 			return err
 		}
-		if result := response.Results[0]; len(result.Pairs) > 0 {
-			span.Start = keys.MakeSuccessor(result.Pairs[0].Key)
-		} else if result.Resume != nil {
-			span.Start = result.Resume
-		}
-		c.emptySpans = append(c.emptySpans, keys.Span{Start: bytes.Clone(span.Start), End: span.End})
+		c.emptySpans = append(c.emptySpans, span)
 	}
+	return nil
+}
+
+// excludeStoredKeys moves the start of span past its highest key at version.
+func (c *conditionSet) excludeStoredKeys(ctx context.Context, destination target, span *keys.Span, version kv.Version) error {
+	body := &message.Read{Reads: []kv.Read{{Start: span.Start, End: span.End, Reverse: true, Limit: 1}}}
+	var response message.Response
+	if err := c.txn.call(ctx, destination.clusterKey, &message.Request{Body: body, Snapshot: version}, &response); err != nil {
+		return err
+	}
+	if result := response.Results[0]; len(result.Pairs) > 0 {
+		span.Start = keys.MakeSuccessor(result.Pairs[0].Key)
+	} else if result.Resume != nil {
+		span.Start = result.Resume
+	}
+	span.Start = bytes.Clone(span.Start)
 	return nil
 }
 

@@ -3,6 +3,7 @@ package kvclient_test
 import (
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -291,6 +292,7 @@ func TestBulkConditionMustHoldAtTheSnapshotOfTheOutput(t *testing.T) {
 			loader.StartStatement()
 			_, err := loader.Read(ctx, []kv.Read{{Start: signal}}, kv.ReadOptions{Lock: kv.LockWait})
 			require.NoError(t, errors.Join(err, loader.Check(ctx)))
+			require.ErrorIs(t, loader.CheckWrite(ctx), testCase.expected, "%s, isInteractive = %t", name, isInteractive)
 			require.ErrorIs(t, loader.CheckBulkConditions(ctx), testCase.expected, "%s, isInteractive = %t", name, isInteractive)
 			require.ErrorIs(t, loader.RestartStatement(ctx), testCase.expected)
 			loader.Rollback()
@@ -309,4 +311,71 @@ func TestBulkConditionsOfUnchangedIndexesNeedOneRequest(t *testing.T) {
 	startCount := loader.GetRoundTripCount()
 	require.NoError(t, errors.Join(loader.CheckBulkConditions(ctx), loader.CheckBulkConditions(ctx)))
 	require.Equal(t, startCount+1, loader.GetRoundTripCount())
+}
+
+func TestInsertsAfterABulkWriteDoNotRepeatItsVerification(t *testing.T) {
+	const rowCount = 10_000
+	for _, readsFirst := range []bool{false, true} {
+		database := storagetest.NewDatabase(t)
+		loader := beginTxn(database, false)
+		writeOtherKey := func() {
+			require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put([]byte{keys.FirstUserIndexID + 1, 1}, encodeNumber(1)) }))
+		}
+		readAndCheck := func() {
+			_, err := loader.Read(ctx, []kv.Read{{Start: []byte{keys.FirstUserIndexID + 2, 1}}}, kv.ReadOptions{})
+			require.NoError(t, errors.Join(err, loader.Check(ctx), loader.CheckBulkConditions(ctx)))
+		}
+		if readsFirst {
+			readAndCheck()
+		}
+		writeOtherKey()
+		require.NoError(t, loadRows(loader, rowCount))
+		writeOtherKey()
+		readAndCheck()
+		for _, insertCount := range []int{1, rowCount} {
+			for index := range insertCount {
+				require.NoError(t, loader.Insert(ctx, makeKey(rowCount+insertCount+index), encodeNumber(1), makeViolation))
+			}
+			require.NoError(t, loader.Check(ctx))
+			startCount := loader.GetRoundTripCount()
+			require.NoError(t, loader.CheckBulkConditions(ctx))
+			require.Equal(t, startCount, loader.GetRoundTripCount(), "readsFirst = %t, insertCount = %d", readsFirst, insertCount)
+		}
+		loader.Rollback()
+	}
+}
+
+func TestBulkInsertOfAKeyThatWasDeletedAfterTheSnapshotConflicts(t *testing.T) {
+	const rowCount = 10_000
+	database := storagetest.NewDatabase(t)
+	lastKey := makeKey(rowCount - 1)
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(lastKey, encodeNumber(1)) }))
+	loader := beginTxn(database, false)
+	defer loader.Rollback()
+	_, err := readNumber(loader, rowCount-1, kv.LockNone)
+	require.NoError(t, err)
+	require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Delete(lastKey) }))
+	require.ErrorIs(t, errors.Join(loadRows(loader, rowCount), loader.Check(ctx), loader.CheckBulkConditions(ctx)), kv.ErrConflict)
+}
+
+func TestRowCountsAfterABulkWriteTakeABoundedNumberOfPasses(t *testing.T) {
+	const rowCount = 10_000
+	var validationCount atomic.Int64
+	_, database := openInterceptedDatabase(t, func(request *message.Request) *message.Response {
+		if request.GetType() == message.TypeValidate {
+			validationCount.Add(1)
+		}
+		return nil
+	})
+	loader := beginTxn(database, false)
+	defer loader.Rollback()
+	require.NoError(t, loadRows(loader, rowCount))
+	for index := range 10 {
+		validationCount.Store(0)
+		putKey(t, database, rowCount+index, encodeNumber(1))
+		loader.StartStatement()
+		_, err := readNumber(loader, rowCount+index, kv.LockWait)
+		require.NoError(t, errors.Join(err, loader.CheckWrite(ctx)))
+		require.Equal(t, index < 4, validationCount.Load() > 0, "statement %d", index)
+	}
 }

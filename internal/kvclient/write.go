@@ -137,6 +137,14 @@ func (t *txn) ConfirmDatabase(ctx context.Context) error {
 
 // CheckWrite implements kv.Txn.
 func (t *txn) CheckWrite(ctx context.Context) error {
+	if err := t.checkBlindly(ctx); err != nil || t.conditions.bulk.passCount >= maxRowCountPassCount {
+		return err
+	}
+	return t.CheckBulkConditions(ctx) // The client sees a row count.
+}
+
+// checkBlindly is Check without the confirmation that only returned rows need.
+func (t *txn) checkBlindly(ctx context.Context) error {
 	if err := t.lockEarlierReads(ctx); err != nil {
 		return err
 	}

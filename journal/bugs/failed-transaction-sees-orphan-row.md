@@ -37,3 +37,38 @@ If so, it verifies all of them at that snapshot (`internal/kvclient/bulk_conditi
 A transaction that streams many results after a bulk write, beside other writers of its tables, repeats that pass for each of them. In one run, a routine with 20,000 inserts and 6 MB of notices took 1.9 s in place of 0.4 s.
 
 **Tests.** `TestBulkConditionMustHoldAtTheSnapshotOfTheOutput`, `TestBulkConditionsOfUnchangedIndexesNeedOneRequest` and test/bugs/transactions/failed_bulk_load_sees_deleted_parent.
+
+## Inserts after a bulk write repeated its verification
+
+**Found by** an independent tester (a model), as a regression of that fix.
+
+**How it showed.** A read, a load of 50,000 rows and 1,000 `INSERT ... RETURNING` in one query got `53400` beside writes to another table.
+
+**Cause.** An empty span was known to be empty only at the latest version. Each insert into it therefore required the whole pass again, at an unchanged snapshot.
+
+**Fix.** The search for an empty span also reads at the transaction's snapshot. A verification forgets the spans of other snapshots.
+
+**Cost.** One more read per index of a bulk insert, if the database has changed since the snapshot.
+
+**Tests.** `TestInsertsAfterABulkWriteDoNotRepeatItsVerification`, `TestBulkInsertOfAKeyThatWasDeletedAfterTheSnapshotConflicts` and test/bugs/transactions/inserts_after_bulk_write_exhaust_budget.
+
+## A row count showed an orphan
+
+**Found by** an independent tester (a model).
+
+**Cause.** A write without `RETURNING` is verified by `CheckWrite`, which skipped the conditions of a bulk write.
+
+**Fix.** It verifies them, until they have taken 4 passes.
+
+**Tests.** `TestBulkConditionMustHoldAtTheSnapshotOfTheOutput`, `TestRowCountsAfterABulkWriteTakeABoundedNumberOfPasses` and test/bugs/transactions/row_count_after_bulk_load_shows_orphan.
+
+## Open
+
+Each statement of a transaction that locks only its reads advances the snapshot. Beside other writers of the loaded table or its parents, each verification is then a new pass.
+
+- After 4 passes, a row count is not verified, and can include an orphan. The commit still verifies every condition, so nothing wrong is stored. The expected failure is
+  test/bugs/transactions/late_row_count_after_bulk_load_shows_orphan. **Failed attempt:** without the bound, a load of 50,000 rows and 6,000 updates had not ended after about 60 s. They take 2 s with it.
+- Returned rows are always verified, so 1,000 `UPDATE ... RETURNING` after such a load take over 15 s. The expected failure is test/bugs/transactions/results_after_bulk_write_repeat_verification.
+  A transaction block locks its conditions, and needs no pass.
+
+Locking the load's spans after the first passes would end both. It was not built, because two such loads would deadlock where neither can be retried.
