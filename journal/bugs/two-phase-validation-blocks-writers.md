@@ -32,8 +32,10 @@ long_validation_fails_beside_old_storage and validation_beside_idle_block_spares
 **Cause.** A block whose write the validation had passed waited for it at every lock, like a block that yields in a deadlock.
 
 **Fix.** It waits only at its commit. The validating transaction already has all of its locks, so the block's further locks conflict with those in the usual way.
+The exception is a write lock beside its read locks, which the wait at the commit makes safe. Without it, the tester's block still failed, because an update by key sends its precise write lock with the next request.
 
-**Tests.** `TestHolderWaitsForASpeculativeReaderOnlyAtItsCommit`, `TestBlockThatAValidationHasPassedWaitsOnlyAtItsCommit` and test/bugs/transactions/nowait_fails_after_validation_reads_past_block.
+**Tests.** `TestHolderWaitsForASpeculativeReaderOnlyAtItsCommit`, `TestOnlyAPassedHolderWritesBesideASpeculativeReader`, `TestBlockThatAValidationHasPassedWaitsOnlyAtItsCommit`, and in test/bugs/transactions
+nowait_fails_after_validation_reads_past_block and nowait_fails_after_validation_passes_idle_block.
 
 ## `57P03` beside a majority
 

@@ -204,7 +204,7 @@ func (t *Table) visitBlockers(waiter *Owner, visit func(requested, blocking *loc
 		t.visitOverlapping(requested.Span, func(other *lock) bool {
 			holder := other.owner
 			if holder == waiter || !other.isGranted && (pending.bypassesQueue || requested.isUpgrade || holder.request.ticket > pending.ticket) ||
-				requested.canPass(other) && slices.Contains(holder.yieldedTo, waiter) {
+				requested.canPass(other) && slices.Contains(holder.yieldedTo, waiter) || waiter.canWriteBeside(requested, other) {
 				return true
 			}
 			reason := refineByKeyUsage(getConflict(requested, other), requested, other)
@@ -218,6 +218,12 @@ func (t *Table) visitBlockers(waiter *Owner, visit func(requested, blocking *loc
 			return true
 		})
 	}
+}
+
+// canWriteBeside reports whether requested is a write lock and held the read lock of a speculative reader in yieldedTo. The owner's commit
+// waits for that reader, so the write cannot change what it has read.
+func (o *Owner) canWriteBeside(requested, held *lock) bool {
+	return requested.Mode == message.ModeWrite && held.isGranted && held.Mode.IsRead() && held.owner.locker.IsSpeculative && slices.Contains(o.yieldedTo, held.owner)
 }
 
 // evaluate grants the waiter's request, ends it, or attaches it to one of its blockers.

@@ -277,6 +277,28 @@ func TestHolderWaitsForASpeculativeReaderOnlyAtItsCommit(t *testing.T) {
 	require.True(t, owner.Pin())
 }
 
+func TestOnlyAPassedHolderWritesBesideASpeculativeReader(t *testing.T) {
+	f := newFixture(t)
+	holder, reader, other := f.begin(), f.begin(), f.begin()
+	write := makeLock(message.ModeWrite, 1)
+	require.Equal(t, Granted, holder.acquire(MakeTentativeWrite(write.Span.Start, write.LockOrigin)))
+	reader.locker.IsSpeculative = true
+	require.Equal(t, Waiting, reader.acquire(makeLock(message.ModeShared, 1), makeLock(message.ModeShared, 2)))
+	f.advance(optionalWaitTimeout)
+	require.Equal(t, Granted, reader.poll())
+
+	holder.locker.IsNoWait, other.locker.IsNoWait = true, true
+	require.Equal(t, Unavailable, other.acquire(makeLock(message.ModeWrite, 2)))
+	require.Equal(t, Granted, holder.acquire(write, makeLock(message.ModeWrite, 2)))
+	holder.locker.IsNoWait = false
+	require.Equal(t, Granted, holder.acquire())
+	owner := f.Find(holder.id)
+	owner.PrepareCommit()
+	require.Equal(t, Waiting, f.Acquire(owner, nil, f.now))
+	reader.commit()
+	require.Equal(t, Granted, holder.poll())
+}
+
 func TestSpeculativeRequestPassesNoPinnedHolder(t *testing.T) {
 	f := newFixture(t)
 	holder, waiter := f.begin(), f.begin()
