@@ -6,6 +6,8 @@
 
 **Cause.** `isAffectedBySchema` visits every role, and then every object, for each changed schema, and never stepped the meter.
 
-**Fix.** It steps the meter, and counts the schema as affected once that fails. The statement then ended after 100 ms.
+**Fix.** It steps the meter, and returns its error. The statement then ended after 100 ms.
 
-**Test.** `TestComparisonOfSchemasEndsWithItsStatement`.
+**Regression,** from an independent tester (a model). The first fix counted the schema as affected once the meter failed. A block took that for a conflict, and got `40001` after `ROLLBACK TO`.
+
+**Tests.** `TestComparisonOfSchemasEndsWithItsStatement` and test/bugs/transactions/timeout_in_schema_comparison_gives_40001.

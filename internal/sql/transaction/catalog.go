@@ -98,59 +98,70 @@ func (c *catalogReads) readTemporaryColumns(table *catalog.Table) {
 
 func (c *catalogReads) truncate(count int) { c.oids = c.oids[:min(count, len(c.oids))] }
 
-// holdUnder reports whether statements that have read the first count objects of before would do the same in after.
-func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) bool {
+// holdUnder reports whether statements that have read the first count objects of before would do the same in after. An error is
+// that of the statement's meter, and so tells nothing about the catalogs.
+func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) (bool, error) {
 	used := c.oids[:count]
 	if before == after {
-		return true
+		return true, nil
 	} else if c.hasReadChange(count, before, after) {
-		return false
+		return false, nil
 	}
-	return !slices.ContainsFunc(catalog.Diff(before, after), func(change catalog.Record) bool {
+	for _, change := range catalog.Diff(before, after) {
 		old, current := before.GetObject(change.OID), after.GetObject(change.OID)
 		if before.HasSameDefinition(after, change.OID) && old != nil {
-			return false
+			continue
 		}
-		return old != nil && c.isAffected(used, before, after, old) || current != nil && !hasSameCallSites(old, current) && hidesObject(before, after, current)
-	})
+		if old != nil {
+			if isAffected, err := c.isAffected(used, before, after, old); isAffected || err != nil {
+				return false, err
+			}
+		}
+		if current != nil && !matchesSameReferences(old, current) && hidesObject(before, after, current) {
+			return false, nil
+		}
+	}
+	return true, nil
 }
 
 // isAffected reports whether the entries in used depend on the difference between old, an object of before, and its version in after.
-func (c *catalogReads) isAffected(used []catalog.OID, before, after *catalog.Catalog, old catalog.Object) bool {
+func (c *catalogReads) isAffected(used []catalog.OID, before, after *catalog.Catalog, old catalog.Object) (bool, error) {
 	oid := old.GetHeader().OID
 	if slices.Contains(used, oid) || !isRelation(old) && slices.Contains(used, allNonRelations) {
-		return true
+		return true, nil
 	}
 	switch old := old.(type) {
 	case *catalog.Schema:
 		return isAffectedBySchema(c.storage.runner.meter, used, before, after, old)
 	case *catalog.Table:
 		if current := after.GetTable(oid); isRelation(old) && hasSameColumns(old, current) {
-			return isUsed(used, before, old) && !hasSameRowType(old, current)
+			return isUsed(used, before, old) && !hasSameRowType(old, current), nil
 		}
 	}
-	return isUsed(used, before, old) || isRelation(old) && slices.Contains(used, allRowTypes)
+	return isUsed(used, before, old) || isRelation(old) && slices.Contains(used, allRowTypes), nil
 }
 
 // isAffectedBySchema is isAffected for a schema. A change of its name or of USAGE on it amounts to dropping and creating its members.
-// It is also true if meter fails, which ends the comparison. That failure recurs in the statement.
-func isAffectedBySchema(meter *admission.Meter, used []catalog.OID, before, after *catalog.Catalog, old *catalog.Schema) bool {
+func isAffectedBySchema(meter *admission.Meter, used []catalog.OID, before, after *catalog.Catalog, old *catalog.Schema) (_ bool, err error) {
 	const stepsPerRole = 32
 	// The members of a dropped schema have changes of their own.
 	current := after.GetSchema(old.OID)
 	changesUsage := func(role *catalog.Role) bool {
-		return meter.Step(stepsPerRole) != nil || role.OID >= catalog.UserRoleOID &&
+		err = meter.Step(stepsPerRole)
+		return err != nil || role.OID >= catalog.UserRoleOID &&
 			before.HasPrivilege(role.OID, old, catalog.PrivilegeUsage) != before.HasPrivilege(role.OID, current, catalog.PrivilegeUsage)
 	}
-	if current == nil || current.Name == old.Name && !slices.ContainsFunc(before.ListRoles(), changesUsage) {
-		return false
+	if current == nil || current.Name == old.Name && !slices.ContainsFunc(before.ListRoles(), changesUsage) || err != nil {
+		return false, err
 	}
 	for member := range catalog.IterateObjects[catalog.Object](before) {
-		if meter.Step(1) != nil || member.GetHeader().SchemaOID == old.OID && (isUsed(used, before, member) || hidesObject(before, after, member)) {
-			return true
+		if err := meter.Step(1); err != nil {
+			return false, err
+		} else if member.GetHeader().SchemaOID == old.OID && (isUsed(used, before, member) || hidesObject(before, after, member)) {
+			return true, nil
 		}
 	}
-	return false
+	return false, nil
 }
 
 // isUsed reports whether the entries in used cover an object of committed. It leaves the types of their relations' columns to
@@ -177,11 +188,14 @@ func hasDefaultOn(table *catalog.Table, sequenceOID catalog.OID) bool {
 	})
 }
 
-// hasSameCallSites reports whether old and current are versions of a function that match the same calls.
-func hasSameCallSites(old, current catalog.Object) bool {
+// matchesSameReferences reports whether old, which may be nil, and current have the same qualified name and, as functions, match the same calls.
+func matchesSameReferences(old, current catalog.Object) bool {
+	if old == nil || old.GetHeader().SchemaOID != current.GetHeader().SchemaOID || old.GetHeader().Name != current.GetHeader().Name {
+		return false
+	}
 	before, wasFunction := old.(*catalog.Function)
 	after, isFunction := current.(*catalog.Function)
-	return wasFunction && isFunction && before.SchemaOID == after.SchemaOID && before.Name == after.Name &&
+	return !isFunction || wasFunction &&
 		slices.EqualFunc(before.Parameters, after.Parameters, func(a, b catalog.Parameter) bool {
 			return a.Name == b.Name && a.Mode == b.Mode && a.Type.Is(b.Type) && (a.Default == "") == (b.Default == "")
 		})

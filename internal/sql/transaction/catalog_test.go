@@ -42,7 +42,11 @@ func TestComparisonOfSchemasEndsWithItsStatement(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	meter.Start(ctx)
 	defer meter.Stop()
-	require.True(t, reads.holdUnder(0, before, after))
+	holds, err := reads.holdUnder(0, before, after)
+	require.NoError(t, err)
+	require.True(t, holds)
 	cancel()
-	require.False(t, reads.holdUnder(0, before, after))
+	holds, err = reads.holdUnder(0, before, after)
+	require.Error(t, err)
+	require.False(t, holds)
 }

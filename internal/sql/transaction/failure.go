@@ -112,5 +112,9 @@ func (v *Verifier) verifyNotices(cause *sqlstate.Error) bool {
 	ctx, cancel := context.WithTimeout(context.Background(), verificationTimeout)
 	defer cancel()
 	latest, err := r.Session.fetchLatestSchema(ctx)
-	return err == nil && r.catalogReads.holdUnder(len(r.catalogReads.oids), r.Session.schema.Catalog, latest.Catalog)
+	if err != nil {
+		return false
+	}
+	holds, err := r.catalogReads.holdUnder(len(r.catalogReads.oids), r.Session.schema.Catalog, latest.Catalog)
+	return holds && err == nil
 }

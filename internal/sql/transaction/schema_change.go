@@ -76,8 +76,13 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 		}
 	}
 	routineReads, isWholeCatalog := catalogReads{oids: []catalog.OID{allNonRelations, allRowTypes}, storage: &h.storage}, len(oids) > maxExcludedRecordCount
-	if !routineReads.holdUnder(2, current, changed) {
-		records, isWholeCatalog = appendRecordLocks(records, routineCalls, nil, nil, false), isWholeCatalog || !routineReads.holdUnder(1, current, changed)
+	holds, err := routineReads.holdUnder(2, current, changed)
+	if !holds && err == nil {
+		holds, err = routineReads.holdUnder(1, current, changed)
+		records, isWholeCatalog = appendRecordLocks(records, routineCalls, nil, nil, false), isWholeCatalog || !holds
+	}
+	if err != nil {
+		return err
 	}
 	if isWholeCatalog {
 		records = slices.DeleteFunc(records, func(record kv.RecordLock) bool { return record.IndexID == 0 && !record.IsExclusive })
@@ -89,7 +94,7 @@ func (h *ddlHost) ExcludeReaders(oids []catalog.OID, current, changed *catalog.C
 	} else if len(records) == 0 {
 		return nil
 	}
-	err := h.storage.LockRecords(h.environment.StatementContext, records)
+	err = h.storage.LockRecords(h.environment.StatementContext, records)
 	h.Session.current.excludesCatalogReaders = isWholeCatalog && err == nil
 	return err
 }

@@ -1,6 +1,7 @@
 package transaction
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"math"
@@ -27,7 +28,9 @@ func (p *schemaPolicy) FindIgnorableSchema() (kv.Version, error) {
 		return 0, nil
 	}
 	latest, err := p.Session.fetchLatestSchema(p.environment.StatementContext)
-	if err != nil || !p.catalogReads.holdUnder(len(p.catalogReads.oids), p.Session.schema.Catalog, latest.Catalog) {
+	if err != nil {
+		return 0, err
+	} else if holds, err := p.catalogReads.holdUnder(len(p.catalogReads.oids), p.Session.schema.Catalog, latest.Catalog); !holds {
 		return 0, err
 	}
 	p.storage.enableSchemaAdoption()
@@ -47,8 +50,10 @@ func (p *schemaPolicy) CanFollowSchema() (bool, error) {
 	}
 	reads, count := &r.catalogReads, r.retryScope.start.catalogReadCount
 	before, after := r.Session.schema.Catalog, latest.Catalog
-	return reads.holdUnder(count, before, after) ||
-		r.record.canReplay() && !reads.hasReadChange(count, before, after) && reads.hasReadChange(len(reads.oids), before, after), nil
+	if holds, err := reads.holdUnder(count, before, after); holds || err != nil {
+		return holds, err
+	}
+	return r.record.canReplay() && !reads.hasReadChange(count, before, after) && reads.hasReadChange(len(reads.oids), before, after), nil
 }
 
 func (t *storageTxn) canPinSnapshot() bool {
@@ -127,8 +132,12 @@ func (t *storageTxn) restartFromCheckpoint(cause error, start *Checkpoint) error
 			if adopted, cause = r.database.Schemas.FetchNewer(ctx, r.meter, adopted); cause != nil {
 				break
 			}
-			if start.state.hasSchemaChange || start.hasQueried && !r.catalogReads.holdUnder(start.catalogReadCount, r.Session.schema.Catalog, adopted.Catalog) {
-				cause = sqlstate.Errorf(sqlstate.SerializationFailure, "%s", kv.ErrSchemaChanged.Error())
+			holds := !start.state.hasSchemaChange
+			if holds && start.hasQueried {
+				holds, cause = r.catalogReads.holdUnder(start.catalogReadCount, r.Session.schema.Catalog, adopted.Catalog)
+			}
+			if !holds {
+				cause = cmp.Or(cause, error(sqlstate.Errorf(sqlstate.SerializationFailure, "%s", kv.ErrSchemaChanged.Error())))
 				break
 			}
 			txn.SetSchemaVersion(adopted.Version)
@@ -154,8 +163,8 @@ func (t *storageTxn) adoptSchema() (kv.Version, error) {
 	adopted, err := r.database.Schemas.FetchNewer(r.environment.StatementContext, r.meter, r.Session.schema)
 	if err != nil {
 		return 0, err
-	} else if !r.catalogReads.holdUnder(len(r.catalogReads.oids), r.Session.schema.Catalog, adopted.Catalog) {
-		return 0, kv.ErrSchemaChanged
+	} else if holds, err := r.catalogReads.holdUnder(len(r.catalogReads.oids), r.Session.schema.Catalog, adopted.Catalog); !holds {
+		return 0, cmp.Or(err, kv.ErrSchemaChanged)
 	}
 	r.Session.setSchema(adopted)
 	return adopted.Version, nil
