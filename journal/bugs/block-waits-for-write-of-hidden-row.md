@@ -19,3 +19,7 @@ That conflicts with every filter. The read then also [waited for the row lock](r
 The read still waits while the updating statement runs, for a changed index entry, and under a policy that storage cannot test, such as one with a subquery or a user's function.
 Only the reader's query node can evaluate that policy, and it would need the other transaction's uncommitted row. Reading past the write would make the writer's commit wait for the reader, which
 lets any role delay the owner. Neither was built. The expected failure is test/bugs/roles/block_waits_for_row_behind_policy_subquery.
+
+An independent tester (a model) found that it also waits where the write lock lacks the policy's value: that value exceeds 64 bytes, the row's shorter values exceed 1 KiB, or a statement such as
+`ON CONFLICT DO NOTHING` has locked the row without writing it, and so keeps its tentative lock. The limits bound the lock table's memory, and raising them only moves the boundary. No fix was built.
+The expected failure is test/bugs/roles/block_waits_for_write_of_wide_hidden_row.
