@@ -244,28 +244,3 @@ func TestDeletionOfANameCoversADatabaseThatMayBeLost(t *testing.T) {
 		require.True(t, deletion.followsLostDatabase(database), cause)
 	}
 }
-
-func TestLateClockDatesNoDeletionBeforeItsDatabase(t *testing.T) {
-	t.Parallel()
-	for name, isFlushed := range map[string]bool{"by the uploader": false, "by a request": true} {
-		t.Run(name, func(t *testing.T) {
-			f := newFixture(t, fastInterval)
-			creationTime := f.GetWallTime()
-			f.createDatabase("app")
-			f.waitUntilUploaded()
-			f.stopUploader()
-			f.timeOffset.Add(-int64(time.Hour))
-			require.NoError(t, f.DeleteDatabase(t.Context(), "app"))
-			if isFlushed {
-				require.NoError(t, f.reader.FlushDeletions(t.Context(), "app"))
-			} else {
-				f.restartNode()
-				f.waitUntilUploaded()
-			}
-			var deletionTimes []int64
-			require.NoError(t, f.config.Store.visitTombstones(t.Context(), "app", func(found tombstone) { deletionTimes = append(deletionTimes, found.writeTime.UnixMicro()) }))
-			require.Len(t, deletionTimes, 1)
-			require.GreaterOrEqual(t, deletionTimes[0], creationTime.UnixMicro())
-		})
-	}
-}

@@ -169,10 +169,7 @@ func (r *Reader) writeTombstones(ctx context.Context, name string, deletionTimes
 	defer timeout.Stop()
 	storeIDs, err := r.config.loadStoreIDs(ctx)
 	for id, deletionTime := range deletionTimes {
-		database := databaseKey{name: name, id: id}
-		if err == nil {
-			deletionTime, err = r.config.boundDeletionTime(ctx, database, deletionTime)
-		}
+		database, deletionTime := databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime())
 		if err == nil {
 			err = r.config.Store.writeTombstone(ctx, database, deletionTime)
 		}

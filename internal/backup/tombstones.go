@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -54,33 +53,15 @@ func (s *Store) makeTombstoneKey(database databaseKey) string {
 func (c *Config) uploadTombstone(ctx context.Context, database databaseKey) (deletionTime int64, err error) {
 	if deletionTime, err = c.Client.OpenChangeLog(database.name).LoadDeletionTime(ctx, database.id); err != nil {
 		return 0, err
-	}
-	isDated := deletionTime != 0
-	if deletionTime, err = c.boundDeletionTime(ctx, database, deletionTime); err != nil {
-		return 0, err
-	} else if err := c.Store.writeTombstone(ctx, database, deletionTime); err != nil || isDated {
-		return deletionTime, err
+	} else if deletionTime != 0 {
+		return deletionTime, c.Store.writeTombstone(ctx, database, deletionTime)
 	}
 	// The current time is a safe upper bound, but would cover a later database of the name until that changes.
-	return deletionTime, c.logChangeIfLive(ctx, database.name)
-}
-
-// boundDeletionTime returns recordedTime, or the current time if that is zero, but no time before a base image of database. After
-// a late clock, a restore would otherwise suspect that a rollback has undone the deletion.
-func (c *Config) boundDeletionTime(ctx context.Context, database databaseKey, recordedTime int64) (int64, error) {
-	deletionTime, list := cmp.Or(recordedTime, c.getTime()), &message.ListExtents{DatabaseID: database.id}
-	for hasMore := database.id != 0; hasMore; hasMore = list.Resume != nil {
-		page, err := c.Client.OpenChangeLog(database.name).ListExtents(ctx, list)
-		if err != nil {
-			return 0, err
-		}
-		for _, extent := range page {
-			if extent.IsBase {
-				deletionTime = max(deletionTime, extent.LastTime)
-			}
-		}
+	deletionTime = c.getTime()
+	if err := c.Store.writeTombstone(ctx, database, deletionTime); err != nil {
+		return 0, err
 	}
-	return deletionTime, nil
+	return deletionTime, c.logChangeIfLive(ctx, database.name)
 }
 
 // logChangeIfLive makes the backup show that the database of name, if there is one, exists now.

@@ -6,9 +6,9 @@
 
 **Cause.** The tombstone's time preceded the start of the database's chain in the new store, which is how a deletion looks that a rollback has undone.
 
-**Fix.** A tombstone is dated no earlier than the base images in its database's index, which the deletion follows whatever the clocks say.
-The reader is unchanged, since the store cannot tell the two cases apart. An image whose index update the deletion overtakes does not count.
+**Attempt, undone.** d87a70dc dated a tombstone no earlier than the base images of its database. Another tester (a model) lost a database with it: a drill's clock was fast during its first image, so its tombstone lay in the future,
+and a restore omitted the live database with exit status 0 (test/bugs/backup/fast_clock_at_image_hides_live_database).
 
-**Cost.** Each upload of a tombstone lists the database's extent index.
+**Open.** The error is explicit, and the database stays deleted. The store cannot tell the two cases apart by wall time.
 
-**Tests.** `TestLateClockDatesNoDeletionBeforeItsDatabase`, test/bugs/backup/late_clock_after_abandoned_store_doubts_deletion.
+**Test.** The expected failure test/bugs/backup/late_clock_after_abandoned_store_doubts_deletion.
