@@ -82,7 +82,7 @@ func TestRestartedDeclarationTakesASnapshot(t *testing.T) {
 func TestQueryWithoutReadOutlivesDDL(t *testing.T) {
 	for _, first := range []string{"SELECT * FROM item", "DECLARE items CURSOR FOR SELECT id FROM item; FETCH 1 FROM items"} {
 		forEachLayout(t, "CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1), (2)", func(t *testing.T, reader, migrator *sqltest.Connection) {
-			for index, query := range []string{"SELECT 1", "SELECT count(*) FROM pg_class", "EXPLAIN TABLE item", "DO $$ BEGIN END $$", "DECLARE later CURSOR FOR TABLE item"} {
+			for index, query := range []string{"SELECT 1", "EXPLAIN TABLE item", "DO $$ BEGIN END $$", "DECLARE later CURSOR FOR TABLE item"} {
 				reader.Run("BEGIN")
 				reader.Run(first)
 				migrator.Run(fmt.Sprintf("ALTER TABLE item ADD COLUMN column_%d text", index))

@@ -16,7 +16,7 @@ Once DDL had passed an idle block, every later `FETCH` got `40001` too, because 
 Such a `DECLARE` waits for admission, and for running DDL on its tables.
 It also reads if it runs again under a newer catalog, which has discarded its first read. So does a bound portal when another statement starts it.
 A query or a `DO` that reads no row verified the latest schema too, and needed a replay. It now reads an unused key after a schema change (`checkAsReader`), and so decides as a table read does.
-Its cost is that a query of the catalog in such a block shows the schema of its snapshot, so a later write can get `40001` where the replay had succeeded.
+A query of the catalog still needs the replay. Under the schema of the snapshot, its result failed the replay of a later write (test/bugs/history/write_after_catalog_query_gets_40001).
 
 **Tests.** `TestQueryWithoutReadOutlivesDDL`, test/bugs/history/query_without_read_gets_40001_after_ddl, `TestRestartedDeclarationTakesASnapshot`, test/bugs/history/declare_after_earlier_ddl_takes_no_snapshot, `TestFirstFetchOutlivesDDL`, `TestLaterFetchOutlivesDDL`, test/bugs/history/ddl_passes_declared_cursor, `TestDeclarationsOfTwoBlocksLockNoCommonKey`, `TestBlockLocksTheRowsOfItsCursor`, `TestQueryBesideCursorSeesLatestCommits`,
 test/bugs/transactions/blocks_with_generated_cursor_names_run_serially and test/bugs/clients/query_beside_cursor_misses_acknowledged_commit.

@@ -52,7 +52,8 @@ func (v *Verifier) verifyStatement(p *portal.Portal, commits bool) (err error) {
 		v.postponeCheck()
 	case p.HasWrites() && r.retryScope.check == checkComplete && (!p.Result.ReturnsRows || p.Compiled != nil && p.Compiled.IsBlindUpdate()):
 		err = r.storage.CheckWrite(r.environment.StatementContext)
-	case (p.Compiled != nil || p.Statement.Node.GetDoStmt() != nil) && !v.hasReadRoles:
+	case (p.Compiled != nil && !p.Compiled.ReadsSystemRelation() || p.Statement.Node.GetDoStmt() != nil) && !v.hasReadRoles:
+		// A query of the catalog is excluded, because its old rows would fail a later replay.
 		err = r.checkAsReader()
 	default:
 		err = v.Check()

@@ -91,6 +91,7 @@ def wait_for_compactions(nodes):
 
 def observe_repair(cluster, corrupt_node, row_id):
     connection, error_counts, start_time, was_found = cluster.connect("shop"), collections.Counter(), time.monotonic(), False
+    last_corrupt_seconds = 0
     while (elapsed_seconds := time.monotonic() - start_time) < REPAIR_TIMEOUT_SECONDS:
         try:
             assert connection.execute("SELECT length(body) FROM item WHERE id = %s", [row_id]).fetchone() == (8000,)
@@ -99,7 +100,10 @@ def observe_repair(cluster, corrupt_node, row_id):
             error_counts[error.sqlstate] += 1
         corrupt_count = get_status(cluster).get("corrupt_replica_count")
         was_found = was_found or bool(corrupt_count)
-        if corrupt_count == 0 and error_counts["ok"] and (was_found or elapsed_seconds > 30):
+        if corrupt_count != 0:
+            last_corrupt_seconds = elapsed_seconds
+        # The count is also 0 for a second while the node reopens its store.
+        if elapsed_seconds - last_corrupt_seconds > 10 and error_counts["ok"] and (was_found or elapsed_seconds > 30):
             print(f"repaired after {elapsed_seconds:.0f} s, with the results {dict(error_counts)}")
             return None
         time.sleep(0.5)
