@@ -3,8 +3,11 @@ package admission
 // A routine's COMMIT can put its database into debt, and a refusal after it would invite a retry of committed work. So the routine asks
 // the budget again only once it has further work: at its next query or COMMIT, or after ReportThreshold of other computation.
 
-// DeferAdmission follows a routine's COMMIT or ROLLBACK.
-func (m *Meter) DeferAdmission() { m.commit.deferredUntilCost = m.totalCost + ReportThreshold }
+// DeferAdmission follows a routine's COMMIT or ROLLBACK. It cancels the refusal of any earlier stall, whose report runs concurrently.
+func (m *Meter) DeferAdmission() {
+	m.commit.deferredUntilCost = m.totalCost + ReportThreshold
+	m.watch.deferralCount.Add(1)
+}
 
 // IsAdmissionDeferred holds from DeferAdmission until EndDeferral or EndCommit.
 func (m *Meter) IsAdmissionDeferred() bool { return m.commit.deferredUntilCost != 0 }

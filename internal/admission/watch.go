@@ -42,6 +42,9 @@ type watchState struct {
 	isListed                  atomic.Bool
 
 	failure atomic.Pointer[statementFailure]
+	// refusal applies only until deferralCount, which counts the calls of DeferAdmission, changes.
+	refusal       atomic.Pointer[stallRefusal]
+	deferralCount atomic.Int64
 	// interruptCause is set from an interrupt until its panic is recovered. mutex guards it.
 	interruptCause error
 	// reportedCost is what the watchdog has charged in the meter's stead, and isReporting is set while it does.
@@ -53,6 +56,12 @@ type watchState struct {
 type statementFailure struct {
 	statementNumber int64
 	cause           error
+}
+
+// stallRefusal is the error of a ReportStalledCost for a stall that was seen at deferralCount.
+type stallRefusal struct {
+	statementFailure
+	deferralCount int64
 }
 
 // SetWatchdog has a stopped meter watched.
@@ -91,6 +100,9 @@ func (w *watchState) admitWatchdog() {
 func (w *watchState) getFailure() error {
 	if failure := w.failure.Load(); failure != nil && failure.statementNumber == w.statementNumber.Load() {
 		return failure.cause
+	}
+	if refusal := w.refusal.Load(); refusal != nil && refusal.statementNumber == w.statementNumber.Load() && refusal.deferralCount == w.deferralCount.Load() {
+		return refusal.cause
 	}
 	return nil
 }

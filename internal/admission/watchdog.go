@@ -197,7 +197,7 @@ func (w *Watchdog) inspectRun(s *watchedStatement) {
 	if m.watch.isReporting.CompareAndSwap(false, true) {
 		cost := m.takeCharge()
 		m.watch.reportedCost.Add(int64(cost))
-		go reportStall(*s, cost, m.cpu.chargedCost+m.cpu.otherCost)
+		go reportStall(*s, m.watch.deferralCount.Load(), cost, m.cpu.chargedCost+m.cpu.otherCost)
 	}
 	if cause := m.getFailure(); cause != nil && w.config.Interrupter != nil && w.config.Interrupter.Interrupt(m.watch.thread, interruptTimeout) {
 		m.watch.interruptCause = cause
@@ -205,11 +205,11 @@ func (w *Watchdog) inspectRun(s *watchedStatement) {
 	}
 }
 
-func reportStall(s watchedStatement, cost, statementCost Cost) {
+func reportStall(s watchedStatement, deferralCount int64, cost, statementCost Cost) {
 	defer s.meter.watch.isReporting.Store(false)
 	ctx, cancel := context.WithTimeout(context.Background(), reportTimeout)
 	defer cancel()
 	if err := s.meter.watch.owner.ReportStalledCost(ctx, cost, statementCost); err != nil && ctx.Err() == nil {
-		s.fail(err)
+		s.meter.watch.refusal.Store(&stallRefusal{statementFailure{s.number, err}, deferralCount})
 	}
 }

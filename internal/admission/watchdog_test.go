@@ -50,17 +50,22 @@ func (o *testOwner) ReportStalledCost(_ context.Context, _, statementCost Cost) 
 func (*testOwner) GetDatabaseName() string { return "test" }
 
 func startWatchedMeter(t *testing.T, budget time.Duration) (*Meter, *testOwner) {
+	ctx, cancel := context.WithCancelCause(t.Context())
+	owner := &testOwner{cancel: cancel, budget: Cost(budget)}
+	return startMeterWithOwner(ctx, t, owner), owner
+}
+
+func startMeterWithOwner(ctx context.Context, t *testing.T, owner Owner) *Meter {
 	interrupter, err := getTestInterrupter()
 	require.NoError(t, err)
 	scheduler, memory := NewProcessScheduler(), NewMemoryAccount(nil, 64<<20)
-	ctx, cancel := context.WithCancelCause(t.Context())
-	meter, owner := NewMeter(scheduler, new(Share), NewMemoryAccount(memory, 16<<20)), &testOwner{cancel: cancel, budget: Cost(budget)}
+	meter := NewMeter(scheduler, new(Share), NewMemoryAccount(memory, 16<<20))
 	meter.SetWatchdog(NewWatchdog(WatchdogConfig{
 		Scheduler: scheduler, Memory: memory, Interrupter: interrupter, CountInterrupt: func() {}, Logger: slog.New(slog.DiscardHandler),
 	}), owner)
 	meter.Start(ctx)
 	t.Cleanup(meter.Stop)
-	return meter, owner
+	return meter
 }
 
 func unmeteredLoop() error {
@@ -91,6 +96,46 @@ func TestUnmeteredLoopIsChargedAndThrottled(t *testing.T) {
 
 	meter.Start(t.Context())
 	require.NoError(t, meter.Step(stepsPerCheck), "the failure belongs to one statement")
+}
+
+// gatedOwner refuses each stall. isReported is set by the first report, which waits until replyGate is closed.
+type gatedOwner struct {
+	testOwner
+	isReported atomic.Bool
+	replyGate  chan struct{}
+}
+
+func (o *gatedOwner) ReportStalledCost(context.Context, Cost, Cost) error {
+	o.isReported.Store(true)
+	<-o.replyGate
+	return errOverBudget
+}
+
+func TestRefusalOfAStallEndsWithTheCommitOfARoutine(t *testing.T) {
+	for name, isReplyLate := range map[string]bool{"reply during the commit": false, "reply after the commit": true} {
+		t.Run(name, func(t *testing.T) {
+			owner := &gatedOwner{replyGate: make(chan struct{})}
+			meter := startMeterWithOwner(t.Context(), t, owner)
+			for !owner.isReported.Load() {
+				continue // The stall.
+			}
+			meter.Pause()
+			if isReplyLate {
+				meter.DeferAdmission()
+			}
+			close(owner.replyGate)
+			for meter.watch.isReporting.Load() {
+				runtime.Gosched()
+			}
+			if !isReplyLate {
+				require.Equal(t, errOverBudget, meter.Step(stepsPerCheck))
+				meter.DeferAdmission()
+			}
+			require.NoError(t, meter.Step(stepsPerCheck))
+			meter.Resume()
+			require.Equal(t, errOverBudget, meter.RunInterruptible(unmeteredLoop), "a later stall is refused")
+		})
+	}
 }
 
 func TestUnmeteredLoopEndsWithItsClient(t *testing.T) {
