@@ -16,8 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
-func createDatabaseWithBudget(t *testing.T, budget kv.DatabaseUpdate) (url string) {
-	cluster := storagetest.NewCluster(t)
+func createDatabaseWithBudget(t *testing.T, cluster *storagetest.Cluster, budget kv.DatabaseUpdate) (url string) {
 	url = sqltest.StartNodeWithOptions(t, cluster, sql.Options{Cluster: cluster}, pgwire.Options{}).CreateDatabase("app")
 	_, err := cluster.UpdateDatabase(t.Context(), "app", budget)
 	require.NoError(t, err)
@@ -26,7 +25,7 @@ func createDatabaseWithBudget(t *testing.T, budget kv.DatabaseUpdate) (url strin
 
 // createElasticDatabase returns the URL of a database whose maximum rate never refuses work.
 func createElasticDatabase(t *testing.T, ruPerSecond int64) (url string) {
-	return createDatabaseWithBudget(t, kv.DatabaseUpdate{
+	return createDatabaseWithBudget(t, storagetest.NewCluster(t), kv.DatabaseUpdate{
 		RUPerSecond: &ruPerSecond, BurstRU: new(max(2000, ruPerSecond)), MaxRUPerSecond: new(int64(1e9)), AutoscaleRUPerDay: new(int64(1e12)),
 	})
 }
@@ -45,14 +44,25 @@ func TestCommittingLoopAboveTheBurstFinishes(t *testing.T) {
 	sqltest.Connect(t, createElasticDatabase(t, 20_000)).Run(fmt.Sprintf(committingLoop, 2500))
 }
 
-// insertBatch costs several times the burst of createElasticDatabase, nearly all of it in its commit.
+// insertBatch costs several times the burst of createDatabaseWithCostlyCommits, nearly all of it in its commit.
 const insertBatch = "INSERT INTO item SELECT repeat('x', 2000) FROM generate_series(1, 2000); COMMIT;"
+
+// createDatabaseWithCostlyCommits returns the URL of a database whose 300 replicas multiply the modelled cost of a commit by 100.
+// Its burst is therefore far above the measured CPU time of insertBatch, which depends on the load and on the race detector.
+func createDatabaseWithCostlyCommits(t *testing.T, maxRUPerSecond int64) (url string) {
+	cluster := storagetest.NewCluster(t)
+	cluster.FollowerCount = 299
+	cluster.MergeAll()
+	return createDatabaseWithBudget(t, cluster, kv.DatabaseUpdate{
+		RUPerSecond: new(int64(1)), BurstRU: new(int64(100_000)), MaxRUPerSecond: &maxRUPerSecond, AutoscaleRUPerDay: new(int64(1e12)),
+	})
+}
 
 func TestRoutineWaitsForTheBudgetOnlyBeforeFurtherStatements(t *testing.T) {
 	for ending, expectedCode := range map[string]string{"": "", "RAISE NOTICE 'imported %', 1 + 1;": "", insertBatch: "57014", "LOOP COMMIT; END LOOP;": "57014"} {
 		t.Run(ending, func(t *testing.T) {
 			t.Parallel()
-			connection := sqltest.Connect(t, createElasticDatabase(t, 1))
+			connection := sqltest.Connect(t, createDatabaseWithCostlyCommits(t, 1e9))
 			connection.Run("CREATE TABLE item (description text)")
 			if expectedCode != "" {
 				connection.Run("SET statement_timeout = '3s'")
@@ -63,7 +73,7 @@ func TestRoutineWaitsForTheBudgetOnlyBeforeFurtherStatements(t *testing.T) {
 }
 
 func TestRoutineWaitsForTheBudgetBeforeComputationAfterItsCommit(t *testing.T) {
-	connection := sqltest.Connect(t, createElasticDatabase(t, 1))
+	connection := sqltest.Connect(t, createDatabaseWithCostlyCommits(t, 1e9))
 	connection.Run("CREATE TABLE item (description text)")
 	connection.Run("SET statement_timeout = '3s'")
 	require.Equal(t, "57014", connection.TryRun("DO $$ DECLARE hash text := ''; BEGIN "+insertBatch+" LOOP hash := md5(hash); END LOOP; END $$"))
@@ -76,7 +86,7 @@ func TestHardCeilingRefusesOnlyFurtherWorkOfRoutine(t *testing.T) {
 	} {
 		t.Run(ending, func(t *testing.T) {
 			t.Parallel()
-			connection := sqltest.Connect(t, createDatabaseWithBudget(t, kv.DatabaseUpdate{RUPerSecond: new(int64(1)), BurstRU: new(int64(2000))}))
+			connection := sqltest.Connect(t, createDatabaseWithCostlyCommits(t, 0))
 			connection.Run("CREATE TABLE item (description text)")
 			require.Equal(t, expectedCode, connection.TryRun("DO $$ BEGIN "+insertBatch+ending+" END $$"))
 		})
