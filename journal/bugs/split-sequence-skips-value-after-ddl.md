@@ -1,4 +1,4 @@
-# A sequence outside the home range skipped a value after unrelated DDL
+# A sequence outside the home range skips a value after unrelated DDL
 
 **Found by** an independent tester (a model). 063643c6 has the bug too.
 
@@ -6,8 +6,9 @@
 
 **Cause.** The allocation precedes the check of the schema at home. When that check failed, the value was discarded, and the restarted statement allocated another.
 
-**Fix.** The transaction keeps that allocation. Its next request for the same sequence and count uses it, if the sequence has neither been set nor issued another value since. The check at home is then repeated.
+**Attempt, undone.** 05082da2 kept that allocation for the restarted statement. That statement could first read the sequence's state, so `SELECT last_value, nextval(...)` returned one value twice
+(test/bugs/transactions/nextval_returns_observed_last_value_after_ddl, from another tester, a model).
 
-**Cost.** None without a schema change. If another session takes a value during the restart, the kept one is still skipped, as in other restarts, and the statement needs one more request.
+**Open.** The gap harms less than that result. What remains to try is to discard the kept allocation at any read of the state.
 
-**Tests.** `TestSchemaChangeSkipsNoSequenceValue` and test/bugs/transactions/split_sequence_skips_value_after_unrelated_ddl.
+**Test.** The expected failure test/bugs/transactions/split_sequence_skips_value_after_unrelated_ddl.

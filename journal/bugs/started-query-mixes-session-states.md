@@ -38,7 +38,7 @@ Tests: `TestCursorOverSQLFunctionRefusesReplacedRows` and test/bugs/sql/cursor_o
 
 ## Attempts, undone
 
-An independent tester (a model) found eight regressions in the first version, fbaa31ff. Their cases are in test/bugs.
+An independent tester (a model) found eight regressions in the first version, fbaa31ff, and another the last two rows. Their cases are in test/bugs.
 
 | Attempt | Result |
 | --- | --- |
@@ -47,6 +47,8 @@ An independent tester (a model) found eight regressions in the first version, fb
 | A locking query under a policy read one row at a time. | 30,000 rows spent the default burst (sql/locking_loop_under_policy_exceeds_budget). |
 | Each change of a stable value discarded the scan's batch. | A loop that set each row's time zone spent it too (sql/loop_that_sets_time_zone_exceeds_budget). |
 | Every sort evaluated its select list first. | A row that is never fetched gave an error (sql/sorted_loop_evaluates_rows_beyond_limit). |
+| A locking query then had the check of a join. | A loop that set the time zone got `0A000`, and a cursor returned the previous tenant's rows before a shared one (sql/locking_loop_that_sets_time_zone_gives_0A000, roles/locking_cursor_returns_rows_of_previous_tenant). Its batches now start at one row, stay so after a change, and every pending row is tested. |
+| Any index on the first sort key then counted as an order. | It included hash indexes and the wrong position of nulls (sql/sorted_cursor_with_unusable_index_reevaluates_select_list). |
 
 ## Open
 

@@ -125,7 +125,7 @@ func (b *Binder) describeTableFunction(function *plan.TableFunction, definitions
 		function.Expr, expr = &typed, &typed
 	}
 	if isCall {
-		columns := listOutputColumns(expr.Call)
+		columns := expr.Call.Columns
 		if len(columns) > 1 && expr.Call.Rows != nil || len(columns) == 1 && columns[0].Type.Family != types.FamilyRecord {
 			return columns
 		}

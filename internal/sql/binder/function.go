@@ -86,17 +86,10 @@ func (b *Binder) makeCall(s *scope, call *builtins.Call, site builtins.CallSite,
 	}
 	result := &plan.Expr{Kind: plan.ExprCall, Type: call.Result, Name: site.Name, Call: call, Args: args,
 		Variadic: site.ExplicitVariadic}
-	if columns := listOutputColumns(call); len(columns) > 1 && result.Type.Fields == nil {
+	if columns := call.Columns; len(columns) > 1 && result.Type.Fields == nil {
 		result.Type = types.NewRecordType(columns)
 	}
 	return result
-}
-
-func listOutputColumns(call *builtins.Call) []types.Field {
-	if call.Function.Kind == builtins.KindSetReturning {
-		return call.Columns
-	}
-	return call.Function.Columns
 }
 
 // arrangeUserArguments returns one expression per input parameter of a user-defined function.

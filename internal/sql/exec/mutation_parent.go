@@ -21,8 +21,6 @@ type parentCheck struct {
 	// rowKey is the child's key, and writtenAt follows its write. A nil rowKey makes the check unconditional.
 	rowKey    []byte
 	writtenAt kv.Savepoint
-	// removedKeyCount is mutationQueue.removedKeyCount at that write.
-	removedKeyCount int
 }
 
 // checkParent checks the outbound reference with the given ordinal for a row that was just written: at once if no
@@ -44,7 +42,7 @@ func (w *tableWriter) checkParent(ordinal int, rowKey []byte, row []types.Datum)
 		w.parentKey, w.lastParentKeys[ordinal] = w.lastParentKeys[ordinal], w.parentKey
 		return requireParent(environment, w.lastParentKeys[ordinal], reference, slices.Clone(w.values))
 	}
-	check := parentCheck{reference, slices.Clone(w.values), bytes.Clone(rowKey), environment.Txn.Savepoint(), w.queue.removedKeyCount}
+	check := parentCheck{reference, slices.Clone(w.values), bytes.Clone(rowKey), environment.Txn.Savepoint()}
 	if isDeferred {
 		return environment.Deferred.add(environment, deferredCheck{parentCheck: check})
 	}

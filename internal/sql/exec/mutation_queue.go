@@ -138,30 +138,15 @@ func (q *mutationQueue) closeTransitions(call TriggerCall) {
 // runRemovals takes the removals from work. A check that PostgreSQL queues before the removal of its parent runs first, because
 // the referential action would delete or change the child, and so cancel the check.
 func (q *mutationQueue) runRemovals(work *constraintWork) error {
-	// An action can add to work.
-	removals, checks := work.removals, work.parentChecks[work.examinedCount:]
-	work.removals, work.examinedCount = nil, len(work.parentChecks)
-	for _, check := range checks {
-		if !check.precedesParentWrite(q.environment) {
-			continue
-		}
-		// The earlier action of another foreign key can cancel the check.
-		var earlier []*removal
-		earlier, removals = splitBy(removals, func(removed *removal) bool {
-			return removed.reference.ForeignKey != check.reference.ForeignKey && removed.keys[0].sequenceNumber <= check.removedKeyCount
-		})
-		if len(earlier) > 0 {
-			if err := q.enforceRemovals(earlier); err != nil {
+	for ; work.examinedCount < len(work.parentChecks); work.examinedCount++ {
+		if check := &work.parentChecks[work.examinedCount]; check.precedesParentWrite(q.environment) {
+			if err := check.verify(q.environment); err != nil {
 				return err
 			}
 		}
-		if err := check.verify(q.environment); err != nil {
-			return err
-		}
 	}
-	if len(removals) == 0 {
-		return nil
-	}
+	removals := work.removals
+	work.removals = nil
 	return q.enforceRemovals(removals)
 }
 

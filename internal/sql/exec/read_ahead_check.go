@@ -1,6 +1,8 @@
 package exec
 
 import (
+	"cmp"
+
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -13,7 +15,7 @@ var errReadAheadOutdated = sqlstate.Unsupportedf("continuing a query with a join
 	WithHint("Start the query after the change, or read all its rows before.")
 
 // readAheadCheck fails a suspended query whose batch holds rows that the filter of their scan rejects under the current role and
-// settings. It tests the last of them.
+// settings. A join tests only the last of them.
 type readAheadCheck struct {
 	source *scan
 	// settingsVersion and access are those under which source.lastPassedRow has passed.
@@ -75,11 +77,18 @@ func (b *rowBatcher) checkPendingRows() error {
 	if c == nil || !c.recordSession() || b.position == b.rows.rowCount {
 		return nil
 	}
-	b.execution.loadRegisters(c.savedRegisters, c.source.node.Columns)
-	defer b.execution.storeRegisters(c.source.node.Columns, c.savedRegisters)
-	passes, err := c.source.applyFilter(&kv.Pair{Value: c.source.lastPassedRow})
-	if err == nil && !passes {
-		return errReadAheadOutdated
+	return c.checkRows(c.source.lastPassedRow)
+}
+
+// checkRows fails unless each of the stored rows passes the filter of source.
+func (c *readAheadCheck) checkRows(rows ...[]byte) error {
+	e := c.source.execution
+	e.loadRegisters(c.savedRegisters, c.source.node.Columns)
+	defer e.storeRegisters(c.source.node.Columns, c.savedRegisters)
+	for _, row := range rows {
+		if passes, err := c.source.applyFilter(&kv.Pair{Value: row}); err != nil || !passes {
+			return cmp.Or(err, error(errReadAheadOutdated))
+		}
 	}
-	return err
+	return nil
 }

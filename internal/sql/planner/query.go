@@ -488,14 +488,17 @@ func (q *queryPlanner) addDistinctAndSort() {
 // isCheapAndStable below that, so all rows have the role and the settings of the first. If an index has the order, its cursor scans that
 // instead, and evaluates nothing for a row that is never fetched.
 func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
-	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) && !q.isLeadingIndexKey(order[0].Expr)
+	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) && !q.isLeadingIndexKey(order[0])
 }
 
-func (q *queryPlanner) isLeadingIndexKey(expr *plan.Expr) (isKey bool) {
+func (q *queryPlanner) isLeadingIndexKey(order plan.SortKey) (isKey bool) {
+	expr := order.Expr
 	q.query.From.VisitLeaves(func(source *plan.Source) {
 		if position := slices.Index(source.Columns, expr.Column); expr.IsRegister() && source.Table != nil && position >= 0 && position < len(source.Table.Columns) {
 			isKey = slices.ContainsFunc(source.Table.Indexes, func(index *catalog.Index) bool {
-				return index.ID != 0 && index.Predicate == "" && index.Keys[0].ColumnID == source.Table.Columns[position].ID
+				key := index.Keys[0]
+				return index.Method == catalog.MethodBTree && index.Predicate == "" && key.ColumnID == source.Table.Columns[position].ID && key.OperatorClass == "" &&
+					(key.Descending == order.Descending) == (key.NullsFirst == order.NullsFirst)
 			})
 		}
 	})

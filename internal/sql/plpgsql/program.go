@@ -130,7 +130,7 @@ type program struct {
 	// transitionSlots parallels transitionNames.
 	transitionSlots [2]int
 	precedence      plan.VariablePrecedence
-	// canEndTransaction is set if the body has COMMIT, ROLLBACK, CALL or DO.
+	// canEndTransaction is set if the body has COMMIT, ROLLBACK or CALL, or a DO that may have one.
 	canEndTransaction bool
 	// sqlStatements are the statements of an SQL function.
 	sqlStatements []*fragment

@@ -2,6 +2,7 @@ package plpgsql
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -61,12 +62,19 @@ func (p *bodyParser) parseSQLStatement() action {
 	if call := source.node.GetCallStmt(); call != nil {
 		p.program.canEndTransaction, source.isCallStatement = true, true
 		return makeCallAction(source, call)
-	} else if source.node.GetDoStmt() != nil {
+	} else if nested := source.node.GetDoStmt(); nested != nil && slices.ContainsFunc(nested.Args, mayEndTransaction) {
 		p.program.canEndTransaction = true
 	}
 	return func(f *frame) (jump, error) {
 		return jump{}, f.runInContext(source.text, func() error { return f.runStatement(source, into) })
 	}
+}
+
+// transactionEndExpression matches every body that can end the transaction, also through a DO within it.
+var transactionEndExpression = regexp.MustCompile(`(?i)commit|rollback|call`)
+
+func mayEndTransaction(doArgument *pg.Node) bool {
+	return transactionEndExpression.MatchString(doArgument.GetDefElem().GetArg().GetString_().GetSval())
 }
 
 // parseTransactionEnd parses what follows COMMIT or ROLLBACK.
