@@ -329,7 +329,7 @@ func TestFirstImageKeepsItsHistoryWhileItsCommitIsBlocked(t *testing.T) {
 				}
 			}}})
 			err := NewUploader(config, idleInterval).UploadDatabase(ctx, clone.name)
-			require.Len(t, clone.states, 1+blockedSegmentCount)
+			require.Equal(t, blockedSegmentCount, len(clone.states)-1, "segments while the commit was blocked")
 			require.Equal(t, testCase.isInterrupted, err != nil, "error: %v", err)
 
 			clone.restartNode()
