@@ -28,6 +28,18 @@ The advance deletes the journal, and the collector those that remain. This needs
 **Cost.** While an image takes over 2 minutes, its changes are uploaded twice, as are the first values of its changed or dropped rows. That makes one object every 10 s. Each image that closes a gap first lists its journal.
 A resumed image uploads all rows again.
 
-**Limit.** The gap remains if the image starts again over 10 minutes after the last part that the store has. A part with a large dropped table can take that long on a slow link.
-
 **Tests.** internal/backup/image_journal_test.go, test/bugs/backup/restart_during_first_image_leaves_gap.
+
+## Open
+
+The gap remains if the image starts again over 10 minutes after the last part that the store has. A part with a large dropped table can take that long on a slow link.
+An independent tester (a model) of the backup showed that: a clone of 100 MB on a link of 100 kB/s drops its table after 150 s, and its node restarts after 800 s.
+
+These fixes were considered, and none was built:
+
+- **Smaller parts, or a pause of the image in favor of the journal.** The link carries at most 80 MB before the restart, so no order of uploads saves the 100 MB of dropped rows. Their version has expired by then.
+- **A part with the changes but without the dropped rows.** The image could not be read again from it, so the changes would have no base.
+- **Temporary files that survive a restart.** That needs a stored format, syncs and a collection in the data directory, and fails if another node becomes the leader.
+- **Keeping the dropped rows in storage until the image is uploaded.** Only this covers every case. History expires by whole epochs for all databases, so it needs a replicated retention of single spans.
+
+**Test.** test/bugs/backup/restart_after_drop_during_first_image_leaves_gap.

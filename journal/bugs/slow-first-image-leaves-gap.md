@@ -7,7 +7,7 @@
 **Cause,** as read in the code. Only the image that closes a gap follows newer versions (`internal/backup/long_image.go`); a first image reads one version, and is dropped when that expires.
 
 **Fix.** After its first segment of 2 minutes, every image that continues a chain moves to newer versions. Before each move, it spools the changes of that segment, and reads the earlier value of each key that
-they write or drop ahead of it (`preservedRows`). Later segments use those values, so the image has the state of its first version. An ordinary extent with the spooled changes follows it in the same archive, so no format changes.
+they write or drop ahead of it (`preservedRows`). Later segments use those values, so the image has the state of its first version. An ordinary extent with the spooled changes follows it, so no format changes.
 This replaces the renewal of an [idle database's](slow-first-image-starts-again.md) version.
 
 That alone failed the case: the image started again after 928 s. A segment ended only between two writes, and one write waits for two parts of 8 MiB, which can outlast a version on a shared link.
@@ -27,3 +27,20 @@ An attempt that really stalls is repeated later: by 0.1 s after sending at 10 MB
 
 **Tests.** `TestFirstImageOfAWrittenCloneKeepsItsHistory`, `TestFirstImageMovesToNewerVersionsWhileAWriteIsBlocked`, `TestPartOnASlowLinkOutlastsItsBufferedBytes`,
 `TestUnansweredPartFailsAfterItsBufferedBytes`, `TestRestoreNamesADatabaseWhoseFirstImageIsOverdue`, test/bugs/backup/slow_first_image_leaves_gap and restore_omits_clone_without_image.
+
+## The buffered end of the image
+
+**Found by** an independent tester (a model) of the backup.
+
+**How it showed.** Four clones of 15 MB on a link of 70 kB/s each had a gap of 13 minutes, without any fault.
+
+**Cause.** An S3 upload buffers three parts of 8 MiB. Its completion, which sends those, followed the last segment, so nothing spooled the changes or extended the journal meanwhile.
+
+**Fix.** The completion runs in the background like any page (`segmentWriter.finishImage`), and segments continue until it ends. The changes therefore go to an archive of their own,
+unless the image has at most 4 MiB. The manifest records both in one batch, as it does for a short image and its changes. No format changes.
+
+**Cost.** One more archive for each long first image.
+
+**Limit,** as read in the code. Nothing spools during the upload of a shared object, which holds the images of up to 4 MiB, or during the completion of an image that closes a gap. A gap follows if either takes over 10 minutes.
+
+**Tests.** `TestFirstImageKeepsItsHistoryWhileItsCommitIsBlocked`, test/bugs/backup/buffered_first_image_leaves_gap.

@@ -4,8 +4,7 @@ Promise: docs/restore.md: any moment of the restore window. docs/backup.md: a fi
 
 Four clones of 15 MB upload their first images on a link of 70 kB/s, and each gets one small commit every 5 s.
 
-Cause (read, not traced): the S3 writer accepts the whole image at once, so writeExactImage in internal/backup/long_image.go ends its first segment and calls
-image.finish. Nothing spools the changes or writes a journal during that upload, and the change log expires.
+Cause: the S3 writer accepts the whole image at once. Nothing spooled the changes during image.finish, which uploads it, and the change log expired.
 
 CONTROL=1 removes the limit of the link after 4 minutes.
 """
