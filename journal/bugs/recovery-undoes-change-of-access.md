@@ -25,8 +25,8 @@ It revokes nothing, so it does not wait. Nor do the end of a protection and a fi
 **Fix.** A schema change compares each changed object with its committed state (`Catalog.MayReduceAccess`). That covers roles, memberships, owners, privileges, row security, policies and the security options of views, whichever statement changes them.
 Such a commit, and one that sets an existing role's password, waits for its upload through `AwaitBackup`, with a new field of cluster version 6. If home does not answer that, the client gets `40003`.
 
-**Limit.** An unreachable store stops no commit, and a revocation is no exception. So the wait ends with success where every other wait for the backup does: if the backup is failing, and at a cancellation.
-A new body of a function or a view does not wait, even if it checks access.
+**Limit.** An unreachable store stops no commit, and a revocation is no exception. So the wait ends with success where every other wait for the backup does: if the backup is failing, and at a cancellation (test/bugs/backup/revocation_with_timeout_precedes_upload).
+A new body of a function or a view does not wait, even if it checks access. Nor do `DROP VIEW` and a function's `SECURITY INVOKER`.
 
 **Cost.** One upload for each such transaction. The median `REVOKE` took 33 to 51 ms with a local MinIO, and 0.6 s with 60 ms for each request, against 2 to 6 ms for a `GRANT`.
 The first after the store had fallen silent took 5.0 to 5.5 s, and the next ones wait 2 s, as below. Grants, and changes of objects that the same transaction has created, do not wait.
