@@ -8,4 +8,4 @@
 
 **Fix.** The plan of a routine's `CALL` is atomic unless it is a statement of the body, and a function that is not volatile refuses it. A dynamic `DO` is atomic too.
 
-**Tests.** `TestSQL/plpgsql/nested_transaction_ends`, test/bugs/sql/dynamic_call_commits_enclosing_transaction and stable_function_writes_through_call.
+**Tests.** `TestSQL/plpgsql/nested_transaction_ends`, test/bugs/sql/dynamic_call_commits_enclosing_transaction, stable_function_writes_through_call and stable_function_writes_through_loop_over_call.

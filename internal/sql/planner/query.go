@@ -484,25 +484,29 @@ func (q *queryPlanner) addDistinctAndSort() {
 	}
 }
 
-// sortsBeforeFirstRow reports whether a query that can be suspended needs a sort by order. PostgreSQL evaluates the targets that are
-// isCheapAndStable below that, so all rows have the role and the settings of the first. If an index has the order, its cursor scans that
-// instead, and evaluates nothing for a row that is never fetched.
+// sortsBeforeFirstRow reports whether a query that can be suspended needs a sort by order in PostgreSQL too. That evaluates the targets
+// that are isCheapAndStable below it, so all rows have the role and the settings of the first. Where it may scan an index instead, it
+// evaluates nothing for a row that is never fetched.
 func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
-	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) && !q.isLeadingIndexKey(order[0])
+	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) && q.isUnindexedColumn(order[0])
 }
 
-func (q *queryPlanner) isLeadingIndexKey(order plan.SortKey) (isKey bool) {
-	expr := order.Expr
+// isUnindexedColumn reports whether order is by a column of a table, and no index of that begins with this order.
+func (q *queryPlanner) isUnindexedColumn(order plan.SortKey) (isUnindexed bool) {
 	q.query.From.VisitLeaves(func(source *plan.Source) {
-		if position := slices.Index(source.Columns, expr.Column); expr.IsRegister() && source.Table != nil && position >= 0 && position < len(source.Table.Columns) {
-			isKey = slices.ContainsFunc(source.Table.Indexes, func(index *catalog.Index) bool {
-				key := index.Keys[0]
-				return index.Method == catalog.MethodBTree && index.Predicate == "" && key.ColumnID == source.Table.Columns[position].ID && key.OperatorClass == "" &&
-					(key.Descending == order.Descending) == (key.NullsFirst == order.NullsFirst)
-			})
+		position := slices.Index(source.Columns, order.Expr.Column)
+		if !order.Expr.IsRegister() || source.Table == nil || position < 0 || position >= len(source.Table.Columns) {
+			return
 		}
+		isUnindexed = !slices.ContainsFunc(source.Table.ListStoredIndexes(), func(index *catalog.Index) bool {
+			if index.Method != catalog.MethodBTree || index.Predicate != "" || len(index.Keys) == 0 {
+				return false
+			}
+			key := index.Keys[0]
+			return key.ColumnID == source.Table.Columns[position].ID && key.OperatorClass == "" && (key.Descending == order.Descending) == (key.NullsFirst == order.NullsFirst)
+		})
 	})
-	return isKey
+	return isUnindexed
 }
 
 // isCheapAndStable reports whether target can depend on the session, and calls only built-in and inlinable scalar functions.

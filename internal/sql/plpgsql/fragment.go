@@ -295,9 +295,6 @@ func (f *frame) checkVolatility(planned *query) error {
 // runQuery executes planned and calls visit, which may be nil, with each row until it returns false. It returns the
 // number of rows that were returned or affected.
 func (f *frame) runQuery(planned *query, parameters []types.Datum, visit func(row []types.Datum) (bool, error)) (rowCount int64, err error) {
-	if err := f.checkVolatility(planned); err != nil {
-		return 0, err
-	}
 	if size := f.getInstanceSize(planned); size > 0 {
 		if err := f.environment.Meter.Grow(size); err != nil {
 			return 0, err
@@ -337,7 +334,9 @@ func (f *frame) getInstanceSize(planned *query) int {
 const stepsPerQuery, stepsPerExpression = 8, 4
 
 func (f *frame) startQuery(planned *query, parameters []types.Datum) (*exec.Cursor, error) {
-	if err := f.runtime.host.PaceTransaction(); err != nil {
+	if err := f.checkVolatility(planned); err != nil {
+		return nil, err
+	} else if err := f.runtime.host.PaceTransaction(); err != nil {
 		return nil, err
 	}
 	f.environment.Meter.CountSteps(stepsPerQuery)

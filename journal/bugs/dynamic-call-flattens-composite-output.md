@@ -1,0 +1,11 @@
+# A dynamic `CALL` flattens a composite output
+
+**Found by** an independent tester (a model).
+
+**How it shows.** `EXECUTE 'CALL p(NULL)' INTO` a record gives the fields of the procedure's only output parameter. PostgreSQL gives one column of the row type. 063643c6 has the bug too.
+
+**Cause.** `compileQuery` plans the call in `FROM`, without the rule of `CompileCall` for that case. A static `CALL` depends on that plan.
+
+**Open.** No fix has been tried.
+
+**Test.** The expected failure test/bugs/sql/dynamic_call_flattens_composite_output.
