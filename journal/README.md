@@ -131,6 +131,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Earlier benchmark runs](past-benchmarks.md)
 - [Earlier runs of large clusters](scale-runs.md)
 - [What the fixes after 063643c6 cost](cost-of-fixes.md)
+- [Verdicts on suspected bugs](leads.md)
 - [Work that was left out of a release](unreleased-work.md)
 
 [bugs/](bugs) has one file per bug: who found it, its cause, its fix and its test.
