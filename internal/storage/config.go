@@ -53,6 +53,8 @@ type Config struct {
 	AcceptsOldDisk bool
 	// FilterDrops is kvclient.Config.FilterDrops.
 	FilterDrops kv.DropFilter
+	// DecodeRoleName is required for the recovery of a database with passwords of roles.
+	DecodeRoleName func(record kv.Pair) (string, error)
 	// RecoveryCounter is concurrency.Config.RecoveryCounter.
 	RecoveryCounter concurrency.CounterRecord
 	Placement       placement.Config

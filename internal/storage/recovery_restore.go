@@ -42,6 +42,8 @@ type planRestorer struct {
 	client   *kvclient.Client
 	settings *clusterconfig.Cache
 	hashKey  []byte
+	// decodeRoleName is Config.DecodeRoleName.
+	decodeRoleName rolepassword.NameDecoder
 	// splitNames and corruptNames are sorted.
 	splitNames, corruptNames []string
 
@@ -57,7 +59,7 @@ func (n *node) restoreDatabases(ctx context.Context, plan *recovery.Plan) (*reco
 	hashKey := n.getRecord().Identity.HashKey
 	r := &planRestorer{
 		plan: plan, store: n.getBackupStore(), hashKey: hashKey, splitNames: plan.ListSplitDatabases(), reports: map[string]recovery.DatabaseReport{},
-		isDeleted: map[string]bool{}, settings: n.settings.Cache,
+		isDeleted: map[string]bool{}, settings: n.settings.Cache, decodeRoleName: n.config.DecodeRoleName,
 		client: kvclient.New(kvclient.Config{Sender: n.router, HashKey: hashKey, FilterDrops: n.config.FilterDrops, Flags: message.FlagRecovery}),
 	}
 	for _, step := range plan.Steps {
@@ -255,8 +257,8 @@ func (r *planRestorer) applySurvivingRevocations(ctx context.Context, saved *bac
 		isListed[snapshot.Version] = true
 	}
 	saved.Snapshots = slices.DeleteFunc(saved.Snapshots, func(snapshot kv.Snapshot) bool { return !isListed[snapshot.Version] })
-	passwords, err := rolepassword.ReadFromState(survivingState)
-	return func(state kv.State) kv.State { return rolepassword.ReplaceInState(state, slices.Clone(passwords)) }, err
+	verifiers, err := rolepassword.ReadByRole(survivingState, r.decodeRoleName)
+	return func(state kv.State) kv.State { return verifiers.ReplaceInState(state, r.decodeRoleName) }, err
 }
 
 // recreateDatabase replaces replacedIncarnation, which is zero for none. It has the results of loadSavedState.

@@ -14,6 +14,7 @@ import (
 // Run is storage.Run for a cluster of SQL databases.
 func Run(ctx context.Context, config storage.Config) error {
 	config.FilterDrops = catalog.SelectUnusedSpans
+	config.DecodeRoleName = catalog.DecodeRoleName
 	config.RecoveryCounter = concurrency.CounterRecord{Key: catalog.CountersKey, Advance: catalog.SkipLostIndexIDs}
 	return storage.Run(ctx, config)
 }

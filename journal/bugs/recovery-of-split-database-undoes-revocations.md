@@ -7,11 +7,14 @@ Since `ALTER ROLE` [waits for its upload](recovery-undoes-change-of-access.md#ch
 
 **Cause.** A split database returns to its backup. If its home range was not behind, `reconcileDatabase` took only the header from there.
 
-**Fix.** It also omits the snapshots that home no longer lists, and gives each role home's password, as a restore in place does.
+**Fix.** It also omits the snapshots that home no longer lists, and gives each role home's password.
+
+**A regression.** The first fix paired the passwords with the backup's roles by name. Another tester (a model) renamed two roles during an outage of the store, and an unprivileged password then logged in
+to a privileged role. The pairing now uses the key of the role's record. A role that home has dropped has no password, even if another role has taken its name.
 
 **Not changed.** A database that overlaps a corrupt block keeps the backup's snapshots and passwords, since the block may hide any of them.
 Privileges and roles are part of the catalog, which must match the restored rows.
 
-**Cost.** One more listing and one read of the catalog for each database with unsaved changes.
+**Cost.** One more listing and up to two reads of the catalog for each database with unsaved changes.
 
-**Tests.** In test/bugs/operations, recover_of_split_database_undoes_revocations_of_store_outage and recover_of_split_database_revives_snapshot_and_password.
+**Tests.** `TestVerifiersFollowTheirRolesAcrossRenamings`, and in test/bugs/operations, recover_of_split_database_gives_password_to_other_role, recover_of_split_database_undoes_revocations_of_store_outage and recover_of_split_database_revives_snapshot_and_password.
