@@ -68,6 +68,38 @@ func TestRepeatedDeletionCoversADatabaseThatARecoveryHasLost(t *testing.T) {
 	}
 }
 
+func TestDeletionWithALateClockCoversALostDatabase(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	var lost pastState
+	f.loseWrites(func() { lost = f.createDatabase("app").commitRows(makeRows(8, 0, 1, "lost")) })
+	recovery := RangeRecovery{Version: lost.version + kv.Version(time.Hour.Microseconds()), Time: f.GetWallTime().UnixMicro()}
+	require.NoError(t, f.config.Store.RecordRangeRecovery(t.Context(), recovery))
+	for _, testCase := range []struct {
+		deletionVersion kv.Version
+		expectedCount   int
+	}{{recovery.Version - 1, 1}, {recovery.Version + 1, 0}} {
+		key := databaseKey{name: "app", id: testCase.deletionVersion}
+		require.NoError(t, f.config.Store.writeTombstone(t.Context(), key, f.GetWallTime().Add(-time.Hour).UnixMicro()))
+		report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, testCase.expectedCount, report.RestoredCount)
+		require.Len(t, report.Failures, 1-testCase.expectedCount)
+	}
+}
+
+func TestDeletionWithoutAStoreOwesATombstoneAfterARecovery(t *testing.T) {
+	t.Parallel()
+	cluster := storagetest.NewCluster(t)
+	for expectedCount := range 2 {
+		require.ErrorIs(t, cluster.DeleteDatabase(t.Context(), "app"), kv.ErrDatabaseNotFound)
+		count := 0
+		require.NoError(t, cluster.Server.ListMissingTombstones(keys.ClusterSpan, []uint64{1}, func(string, kv.Version) { count++ }))
+		require.Equal(t, expectedCount, count)
+		cluster.SaveReplicas()()
+	}
+}
+
 func TestRepeatedDeletionSparesTheDatabaseOfAnotherCluster(t *testing.T) {
 	t.Parallel()
 	source := newFixture(t, fastInterval)

@@ -27,6 +27,8 @@ const (
 	unknownClusterMargin = time.Hour
 	// deletedNameMargin covers the skew of clocks for an app that deletes a name just before it creates it.
 	deletedNameMargin = 10 * time.Second
+	// versionClockMargin is how far a cluster's versions may have advanced beyond the wall time since a forced recovery.
+	versionClockMargin = time.Hour
 )
 
 // tombstone records that a cluster has deleted a database. An ID of zero means that it had no database of that name.
@@ -43,6 +45,16 @@ func (t tombstone) followsLostDatabase(database *storedDatabase) bool {
 		return database.mayBeLost() && t.writeTime.Add(-deletedNameMargin).UnixMicro() > database.lastTime
 	}
 	return t.database.id != database.key.id && t.database.id > database.lastVersion && t.writeTime.UnixMicro() > database.lastTime
+}
+
+// followsRecoveryOf reports whether the ID of t, taken as a version, follows a forced recovery that may have lost database. It ignores
+// writeTime. The ID of an earlier imported database can be among the versions since then too, so it justifies only verdictContested.
+func (t tombstone) followsRecoveryOf(database *storedDatabase) bool {
+	return t.database.id != database.key.id && slices.ContainsFunc(database.recoveries, func(recovery RangeRecovery) bool {
+		maxVersion := recovery.Version + kv.Version(max(0, time.Now().Add(versionClockMargin).UnixMicro()-recovery.Time))
+		mayBeLost := database.lastVersion < recovery.Version && recovery.CompleteUntil < database.lastTime
+		return mayBeLost && recovery.Version <= t.database.id && t.database.id <= maxVersion
+	})
 }
 
 func (s *Store) makeTombstoneKey(database databaseKey) string {
@@ -271,7 +283,7 @@ func (r ClusterRestore) judgeTombstone(found tombstone, database *storedDatabase
 	isOfName, hasOutlived := found.database.id == 0, lastChangeTime.After(found.writeTime)
 	isIgnored := slices.Contains(r.IgnoredClusterIDs, found.clusterID)
 	switch {
-	case found.clusterID == r.Source.clusterID && !isIgnored && found.followsLostDatabase(database):
+	case found.clusterID == r.Source.clusterID && !isIgnored && (found.followsLostDatabase(database) || found.followsRecoveryOf(database)):
 	case !isOfName && found.database.id != database.key.id, isOfName && (!isDerived || found.clusterID == r.Source.clusterID):
 		return verdictUnaffected
 	case database.finder.getLastRestartTime() > found.writeTime.UnixMicro() && slices.Contains([]string{r.Source.clusterID, unknownClusterID}, found.clusterID):

@@ -8,6 +8,7 @@
 
 **Attempt, undone.** d87a70dc dated a tombstone no earlier than the base images of its database. Another tester (a model) lost a database with it: a drill's clock was fast during its first image, so its tombstone lay in the future,
 and a restore omitted the live database with exit status 0 (test/bugs/backup/fast_clock_at_image_hides_live_database).
+After a rollback, such a tombstone also made `range recover` delete a live database (test/bugs/backup/fast_clock_at_image_deletes_database_after_rollback).
 
 **Open.** The error is explicit, and the database stays deleted. The store cannot tell the two cases apart by wall time.
 

@@ -72,7 +72,8 @@ func (a *attempt) deleteAbsentDatabase() error {
 		return false, nil
 	})
 	listener, name := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix)
-	mayHaveLostDatabase := listener != nil && replica.HasBeenRecovered(a.view.leader.leadership.GetDescriptor())
+	// Without a listener, ListMissingTombstones finds the record once the node has a store, which may have the lost database.
+	mayHaveLostDatabase := replica.HasBeenRecovered(a.view.leader.leadership.GetDescriptor())
 	if err != nil {
 		return err
 	} else if isRecorded && !mayHaveLostDatabase {

@@ -1,0 +1,29 @@
+# A restore returned a lost database despite its deletion
+
+**Found by** an independent tester (a model) of the backup.
+
+**How it showed.** `range recover` lost a database's creation, and a `DELETE` of its name got 404. `backup restore` then created the database and exited with 0, in two situations.
+
+## Without a store
+
+**Cause.** On a node with `--backup-url none`, `deleteAbsentDatabase` omitted the [record with its own version](repeated-deletion-after-recovery.md), and no tombstone is made up for the ID 0.
+
+**Fix.** It writes that record without a store too. `ListMissingTombstones` finds it once the node has one.
+
+**Cost.** One key for each `DELETE` of a missing name in a recovered range, now also in a cluster without a store.
+
+**Tests.** `TestDeletionWithoutAStoreOwesATombstoneAfterARecovery`, test/bugs/backup/deletion_of_lost_database_without_store_is_undone.
+
+## With a late clock
+
+**Cause.** A tombstone with another ID counted only if its time followed the database's last upload, since the ID of an imported database has no order with the versions.
+
+**Fix.** It also counts, whatever its time, if its ID is among the versions since a recorded recovery that may have lost the database. The restore then fails for that name until `--ignore-deletions-in`.
+
+**Cost.** The ID of a deleted imported database can be among those versions by chance. The restore then asks needlessly for a successor of that name which changed shortly before a recovery of another range, and never since.
+
+**Rejected.** No upper bound for the ID: `TestDeletedNameCoversADatabaseThatARecoveryHasLost` showed that needless question for every imported ID above the recovery's version.
+
+**Limits.** From reading the code: the tombstone's time still decides after a rollback, or after a recovery without a store. The upper bound assumes that the clock of the restore is less than an hour behind that of the recovery.
+
+**Tests.** `TestDeletionWithALateClockCoversALostDatabase`, test/bugs/backup/late_clock_at_deletion_revives_lost_database.
