@@ -106,12 +106,13 @@ func (u *Uploader) checkWitnessStalls(ctx context.Context) {
 }
 
 // ExpediteUpload moves a database's upload to the front. No commit waits for a store that is silent or has stalled, for an
-// upload that has failed, or for the backlog of these.
+// upload that has failed, or for the backlog of these. A pause of this process is no failure of the store.
 func (u *Uploader) ExpediteUpload(name string, pendingTime int64) bool {
-	if u.getUntriedStoreIDs() != nil {
+	observedDuration := u.pauses.getObservedDuration()
+	if u.getUntriedStoreIDs() != nil || observedDuration <= 0 {
 		return true
 	}
-	pendingDuration := time.Duration(u.config.getTime()-pendingTime) * time.Microsecond
+	pendingDuration := min(observedDuration, time.Duration(u.config.getTime()-pendingTime)*time.Microsecond)
 	isSilent := u.isStoreSilent() || u.config.Store.hasStalledWithin(max(pendingDuration, 2*stallRecordInterval)) || u.hasSuspectedStall()
 	return !isSilent && pendingTime > u.outageTime.Load() && u.queue.expediteJob(jobKey{database: databaseKey{name: name}}, pendingTime)
 }

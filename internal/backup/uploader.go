@@ -88,6 +88,7 @@ type Uploader struct {
 	// witnessStallTime is when a witness last reported a recent stall.
 	witnessStallTime   atomic.Pointer[time.Time]
 	stallCheckRequests chan struct{}
+	pauses             pauseDetector
 	// rateProbeRequests is unbuffered, so that a request within rateProbeInterval is dropped.
 	rateProbeRequests chan struct{}
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
@@ -184,6 +185,7 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 	workers.Go(func() { u.maintainManifest(ctx) })
 	workers.Go(func() { u.checkWitnessStalls(ctx) })
 	workers.Go(func() { u.serveRateProbes(ctx) })
+	workers.Go(func() { u.pauses.detectPauses(ctx) })
 	// failingSince is the start of the first of the successive rounds that have failed.
 	var failingSince time.Time
 	for seen := (roundSetting{changed: u.config.Store.watchSetting()}); u.waitForRound(ctx, seen.changed); {

@@ -38,10 +38,13 @@ The first after the store had fallen silent took 5.0 to 5.5 s, and the next ones
 An independent tester (a model) of the backup found them.
 
 **A repetition.** After an unknown outcome, the repeated `REVOKE` changed nothing, and so did not wait for the first attempt's upload. Now each kind of statement that can reduce access
-waits even without a change: for its commit, or in a transaction without writes for the last schema change. That costs one request if the backup has it. A repetition that fails, such as a second `DROP ROLE`, confirms no upload.
+waits even without a change: for its commit, or in a transaction without writes for the last schema change. That costs one request if the backup has it. The first list of those kinds lacked `ALTER ROLE ... SET`. A repetition that fails, such as a second `DROP ROLE`, confirms no upload.
 
 **A gap.** After `range recover`, `awaitBackup` had no forecast, and returned at once. It now waits for the image that ends the gap. As with any lag, the backup counts as failing 2 minutes after the commit, so a longer image still lets the wait end.
 
 **A pause.** A storage node took its own pause for a stall of the store. Now only a stall after the commit ends the wait, and nothing does in its first 2 s. That is the cost of each reduction during an outage.
 
-**Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, internal/backup/required_upload_test.go, and in test/bugs/backup, revocation_after_node_pause_precedes_upload, repeated_revocation_precedes_upload and revocation_after_recovery_precedes_upload.
+A pause during the wait still used up those 2 s. So the uploader now has a heartbeat, twice a second, and judges the store only from 2 s after a pause of over 2.5 s.
+Any commit that waits for the backup can wait those 2 s longer. A request to the store that times out in a pause, after 10 s or more, still counts as its failure.
+
+**Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, `TestPauseOfTheProcessIsNoStallOfTheStore`, internal/backup/required_upload_test.go, and in test/bugs/backup, node_pause_ends_wait_of_revocation, repeated_role_setting_precedes_upload, revocation_after_node_pause_precedes_upload, repeated_revocation_precedes_upload and revocation_after_recovery_precedes_upload.

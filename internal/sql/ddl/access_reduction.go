@@ -11,7 +11,7 @@ import (
 func mayRepeatReduction(node *pg.Node) bool {
 	switch node := node.Node.(type) {
 	case *pg.Node_AlterRoleStmt, *pg.Node_DropRoleStmt, *pg.Node_ReassignOwnedStmt, *pg.Node_DropOwnedStmt, *pg.Node_AlterOwnerStmt,
-		*pg.Node_AlterPolicyStmt:
+		*pg.Node_AlterPolicyStmt, *pg.Node_AlterRoleSetStmt:
 		return true
 	case *pg.Node_ViewStmt:
 		return node.ViewStmt.Replace
