@@ -213,6 +213,16 @@ func TestNoCommitWaitsForAFailedUpload(t *testing.T) {
 	require.False(t, queue.expediteJob(key, 1))
 }
 
+func TestCommitWaitsForTheRepetitionOfASupersededUpload(t *testing.T) {
+	t.Parallel()
+	uploader, key := &Uploader{config: &Config{GetWallTime: time.Now}, queue: newJobQueue()}, jobKey{database: databaseKey{name: "app"}}
+	uploader.queue.addJob(key, changeLane, 1, false)
+	uploader.queue.startRound()
+	run, _ := uploader.queue.takeJob(changeLane)
+	uploader.finishJob(t.Context(), run, false, errSuperseded)
+	require.True(t, uploader.queue.expediteJob(key, 1))
+}
+
 func TestCommitsWaitBeforeTheFirstRoundUnlessItFails(t *testing.T) {
 	t.Parallel()
 	queue, key := newJobQueue(), jobKey{database: databaseKey{name: "app"}}

@@ -292,7 +292,8 @@ const (
 	outcomeHasMore
 	outcomeNeedsBulkLane
 	outcomeNeedsImageLane
-	// outcomeFailed repeats the job in the next round.
+	// outcomeSuperseded and outcomeFailed repeat the job in the next round. Only a failure ends the waits for its upload.
+	outcomeSuperseded
 	outcomeFailed
 )
 
@@ -312,17 +313,17 @@ func (q *jobQueue) finishJob(run job, outcome jobOutcome, now int64) {
 		ended.pendingTime = ended.nextPendingTime
 	}
 	ended.isRunning, ended.nextPendingTime, ended.skippedRoundCount = false, 0, 0
-	ended.isUrgent = outcome != outcomeFailed && (ended.isUrgent || run.isUrgent && outcome != outcomeDone)
+	ended.isUrgent = outcome < outcomeSuperseded && (ended.isUrgent || run.isUrgent && outcome != outcomeDone)
 	if outcome == outcomeFailed {
 		ended.failureTime = now
 	} else if outcome == outcomeNeedsBulkLane {
 		ended.lane = bulkLane
 	} else if outcome == outcomeNeedsImageLane {
 		ended.lane = imageLane
-	} else if ended.kind == jobChanges {
+	} else if ended.kind == jobChanges && outcome != outcomeSuperseded {
 		ended.lane = changeLane
 	}
-	if !q.isPaused && outcome != outcomeFailed && (outcome != outcomeDone || ended.isUrgent || ended.hasMissedRound) {
+	if !q.isPaused && outcome < outcomeSuperseded && (outcome != outcomeDone || ended.isUrgent || ended.hasMissedRound) {
 		q.enqueueLocked(ended, ended.lane)
 	}
 }

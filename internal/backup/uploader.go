@@ -391,7 +391,9 @@ func (u *Uploader) finishJob(ctx context.Context, run job, hasMore bool, err err
 		outcome = outcomeNeedsBulkLane
 	case errors.Is(err, errLargeImage), errors.Is(err, errFormerIdentity):
 		outcome = outcomeNeedsImageLane
-	case !errors.Is(err, errSuperseded):
+	case errors.Is(err, errSuperseded):
+		outcome = outcomeSuperseded
+	default:
 		u.reportFailure(ctx, err)
 	}
 	u.queue.finishJob(run, outcome, u.config.getTime())

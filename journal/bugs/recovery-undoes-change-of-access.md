@@ -33,7 +33,7 @@ The first after the store had fallen silent took 5.0 to 5.5 s, and the next ones
 
 **Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, internal/backup/required_upload_test.go, test/bugs/operations/recover_revives_role_password.
 
-## Three acknowledgments without a wait
+## Acknowledgments without a wait
 
 An independent tester (a model) of the backup found them.
 
@@ -41,6 +41,9 @@ An independent tester (a model) of the backup found them.
 waits even without a change: for its commit, or in a transaction without writes for the last schema change. That costs one request if the backup has it. The first list of those kinds lacked `ALTER ROLE ... SET`. A repetition that fails, such as a second `DROP ROLE`, confirms no upload.
 
 **A gap.** After `range recover`, `awaitBackup` had no forecast, and returned at once. It now waits for the image that ends the gap. As with any lag, the backup counts as failing 2 minutes after the commit, so a longer image still lets the wait end.
+
+**A superseded upload.** One of 32 runs of the gap's case still lost its `REVOKE`, after a wait of 2.01 s. By the code, DDL that supersedes the gap's image counted as a failed upload, which ends the wait. It no longer does
+(`TestCommitWaitsForTheRepetitionOfASupersededUpload`). That run's cause was not confirmed.
 
 **A pause.** A storage node took its own pause for a stall of the store. Now only a stall after the commit ends the wait, and nothing does in its first 2 s. That is the cost of each reduction during an outage.
 
