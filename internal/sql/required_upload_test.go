@@ -52,6 +52,7 @@ func TestOnlyReductionsOfAccessWaitForTheBackup(t *testing.T) {
 		{"INSERT INTO item VALUES (1)", false},
 		{"ALTER ROLE reader PASSWORD 'second'", true},
 		{"ALTER ROLE reader VALID UNTIL '2000-01-01'", true},
+		{"ALTER ROLE reader SET default_transaction_read_only = on", true},
 		{"BEGIN; ALTER ROLE reader NOLOGIN; INSERT INTO item VALUES (2); COMMIT", true},
 		{"DO 'BEGIN REVOKE INSERT ON item FROM reader; END'", true},
 		{"REVOKE UPDATE (note) ON item FROM reader", true},
