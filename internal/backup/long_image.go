@@ -239,7 +239,9 @@ func (e *export) continueLongImage(ctx context.Context, segments *segmentWriter,
 	e.advance.ResolvedVersion = version
 	if err := errors.Join(changes.endBlock(ctx), image.endBlock(ctx)); err != nil {
 		return err
-	} else if changes.archive = image.archive; image.archive != nil {
+	}
+	changes.archive = image.archive
+	if image.archive != nil {
 		image.archive.addEntry(&image.entry)
 	}
 	return e.finishWithSpool(ctx, image, changes, spool)
