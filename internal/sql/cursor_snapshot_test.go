@@ -118,21 +118,35 @@ func TestCursorsBesideTransfersAreSerializable(t *testing.T) {
 	})
 }
 
-func TestSyncStartsABoundPortal(t *testing.T) {
-	reader, migrator := startMigration(t, "")
-	reader.Run("BEGIN")
-	frontend := reader.Frontend()
-	frontend.Send(&pgproto3.Parse{Query: "SELECT count(*) FROM live"})
+// bindPortal binds query to the portal "bound" within a block, and sends Sync.
+func bindPortal(t *testing.T, connection *sqltest.Connection, query string) {
+	frontend := connection.Frontend()
+	frontend.Send(&pgproto3.Parse{Query: query})
 	frontend.Send(&pgproto3.Bind{DestinationPortal: "bound"})
 	frontend.Send(&pgproto3.Sync{})
 	require.NoError(t, frontend.Flush())
 	for _, expected := range []pgproto3.BackendMessage{&pgproto3.ParseComplete{}, &pgproto3.BindComplete{}, &pgproto3.ReadyForQuery{TxStatus: 'T'}} {
-		received, err := reader.ReceiveMessage(t.Context())
+		received, err := connection.ReceiveMessage(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, expected, received)
 	}
+}
+
+func TestSyncStartsABoundPortal(t *testing.T) {
+	reader, migrator := startMigration(t, "")
+	reader.Run("BEGIN")
+	bindPortal(t, reader, "SELECT count(*) FROM live")
 	migrator.Run("TRUNCATE live")
 	require.Equal(t, "100", reader.Run("FETCH bound"))
+}
+
+func TestBoundPortalFixesTheSnapshotOfAReadOnlyBlock(t *testing.T) {
+	reader, migrator := startMigration(t, "CREATE TABLE archive (id int)")
+	reader.Run("BEGIN READ ONLY")
+	bindPortal(t, reader, "SELECT count(*) FROM live")
+	migrator.Run("INSERT INTO archive SELECT id FROM live; TRUNCATE live")
+	require.Equal(t, "100", reader.Run("FETCH bound"))
+	require.Equal(t, "0", reader.Run("SELECT count(*) FROM archive"))
 }
 
 func TestCursorOverSQLFunctionRefusesReplacedRows(t *testing.T) {

@@ -36,6 +36,15 @@ func (r *Runner) DescribeStatement(source *compiler.Statement, compiled *exec.St
 	}
 }
 
+// markReadOnly keeps storage from advancing a snapshot that will be pinned. Later statements inherit the mark from the first query, which
+// no DescribeStatement precedes if it is a bound portal or a failed planning.
+func (t *storageTxn) markReadOnly() {
+	if !t.statement.IsReadOnly && t.runner.execution != executingBatch {
+		t.statement.IsReadOnly = true
+		t.DescribeStatement(t.statement)
+	}
+}
+
 // DescribeCopyFrom follows DescribeStatement for a statement that consumes the client's input.
 func (r *Runner) DescribeCopyFrom() {
 	r.storage.statement.Writes, r.storage.statement.SharesCatalog, r.storage.statement.AdoptSchema = true, true, r.storage.adoptSchema

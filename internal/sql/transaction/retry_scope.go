@@ -62,6 +62,9 @@ func (r *Runner) BeginQuery() {
 	r.OpenRetryScope()
 	if t := &r.transaction; !t.hasQueried {
 		t.hasQueried, t.isSnapshotOnly = true, (t.state.isInBlock() || r.scope == ScopeBatch) && t.isAlwaysReadOnly()
+		if t.isSnapshotOnly {
+			r.storage.markReadOnly()
+		}
 	}
 }
 
