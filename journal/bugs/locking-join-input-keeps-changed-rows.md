@@ -23,6 +23,7 @@ Another tester (a model) showed why: without that exception, an update of two jo
 
 **Different values.** `priority > 5` on the target counted as repeated by `priority > 0` in the input, which then ran, and locked, for every outer row (test/bugs/sql/lateral_lock_ignores_selective_filter).
 The constants must now be equal, and the literals of such a statement's `WHERE` no longer become parameters. It is planned for each set of them, and unequal ones have the `0A000` of any other filter.
+A tester (a model) showed that this refused a reordered `IN` list, `'1'` for `1`, and a weaker bound on the target. A filter that the input's implies now counts as repeated too (test/bugs/sql/lateral_claim_with_implied_filter_gives_0A000).
 
 **Open.** A client's parameter still matches any value, because one plan serves all (test/bugs/sql/lateral_lock_ignores_selective_parameter). Requiring equal operands would refuse the more common claim that binds `state = $1` and `state = $2` to one value.
 

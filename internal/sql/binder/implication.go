@@ -68,6 +68,11 @@ func getSameProof(proof *plan.Expr) *plan.Expr { return proof }
 
 func joinProofs(proofs ...*plan.Expr) *plan.Expr { return proveAll(proofs, getSameProof) }
 
+// IsImplied reports whether predicate is known to hold for every row for which condition holds.
+func (b *Binder) IsImplied(condition, predicate *plan.Expr) bool {
+	return b.implyPredicate(b.normalizeInferredExpr(condition), b.normalizeInferredExpr(predicate)) == proven
+}
+
 // implyPredicate returns the proof that predicate holds for every row for which condition, which may be nil, holds. Both are normalized.
 func (b *Binder) implyPredicate(condition, predicate *plan.Expr) *plan.Expr {
 	b.Step(StepsPerExpr)

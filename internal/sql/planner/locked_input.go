@@ -79,7 +79,7 @@ func (j *joinPlanner) findDeferredTarget() *joinItem {
 	target := j.items[index]
 	for _, filter := range j.listFilters(target, partialJoin{filters: j.filters}) {
 		if !slices.ContainsFunc(j.items, func(item *joinItem) bool {
-			return item.isLateral && repeatsFilter(item.source.Query, target.source, filter)
+			return item.isLateral && j.repeatsFilter(item.source.Query, target.source, filter)
 		}) {
 			return nil
 		}
@@ -88,8 +88,8 @@ func (j *joinPlanner) findDeferredTarget() *joinItem {
 }
 
 // repeatsFilter reports whether query, which may be nil, reads only the table of target, and applies the operator of filter to the same columns.
-// Their constants must be equal, unless one has a parameter, whose value is unknown.
-func repeatsFilter(query *plan.Query, target *plan.Source, filter *plan.Expr) bool {
+// Its constants must be equal or imply filter, unless one has a parameter, whose value is unknown.
+func (p *planner) repeatsFilter(query *plan.Query, target *plan.Source, filter *plan.Expr) bool {
 	if query == nil || query.From == nil || query.From.Kind != plan.SourceTable || query.From.Table.OID != target.Table.OID {
 		return false
 	}
@@ -100,10 +100,17 @@ func repeatsFilter(query *plan.Query, target *plan.Source, filter *plan.Expr) bo
 		}
 		columns.Add(id)
 	}
+	inputFilter := filter.Rewrite(func(node *plan.Expr) *plan.Expr {
+		if position := slices.Index(target.Columns, node.Column); node.Kind == plan.ExprColumn && position >= 0 {
+			return p.NewColumnExpr(query.From.Columns[position])
+		}
+		return nil
+	})
 	return slices.ContainsFunc(normalizeConditions(plan.SplitConjunction(query.Where)), func(condition *plan.Expr) bool {
 		compared := condition.CollectColumns()
 		return condition.Kind == filter.Kind && condition.Name == filter.Name && compared.IsSubsetOf(columns) && columns.IsSubsetOf(compared) &&
-			(condition.ContainsKind(plan.ExprParameter) || filter.ContainsKind(plan.ExprParameter) || plan.EqualExprs(listConstants(condition), listConstants(filter)))
+			(condition.ContainsKind(plan.ExprParameter) || filter.ContainsKind(plan.ExprParameter) || plan.EqualExprs(listConstants(condition), listConstants(filter)) ||
+				p.IsImplied(condition, inputFilter))
 	})
 }
 
