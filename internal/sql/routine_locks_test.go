@@ -33,3 +33,26 @@ func TestCommittingRoutineLocksTheTableOfAnInsert(t *testing.T) {
 	migrator.Run("ROLLBACK; SELECT pg_advisory_unlock(1)")
 	require.Empty(t, finish())
 }
+
+func TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtViolation(t *testing.T) {
+	app, migrator := startMigration(t, "CREATE TABLE event (id int NOT NULL)")
+	migrator.Run("SELECT pg_advisory_lock(1)")
+	finish := startStatement(t, app, `DO 'BEGIN COMMIT; BEGIN INSERT INTO event VALUES (NULL); EXCEPTION WHEN not_null_violation THEN END;
+		PERFORM pg_advisory_lock(1); INSERT INTO event VALUES (1); END'`)
+	waitForValue(t, migrator, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+	migrator.Run("CREATE TABLE unrelated ()")
+	migrator.Run("SELECT pg_advisory_unlock(1)")
+	require.Empty(t, finish())
+}
+
+// Such an error depends on the whole catalog, so DDL must wait for the routine's transaction.
+func TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtDataError(t *testing.T) {
+	app, migrator := startMigration(t, "CREATE TABLE event (id int)")
+	migrator.Run("SELECT pg_advisory_lock(1)")
+	finish := startStatement(t, app, `DO 'DECLARE zero int := 0; BEGIN COMMIT; BEGIN INSERT INTO event VALUES (1 / zero);
+		EXCEPTION WHEN division_by_zero THEN END; PERFORM pg_advisory_lock(1); END'`)
+	waitForValue(t, migrator, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+	migrator.TryRun("SET LOCAL lock_timeout = '100ms'; CREATE TABLE unrelated ()")
+	migrator.Run("SELECT pg_advisory_unlock(1)")
+	require.Empty(t, finish())
+}

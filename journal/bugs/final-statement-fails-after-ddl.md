@@ -26,6 +26,10 @@ test/bugs/clients/committing_routine_fails_after_unrelated_ddl and fetch_fails_d
 
 **Tests.** `TestCommittingRoutineFollowsDDLOnItsTables`, `TestCommittingRoutineLocksTheTableOfAnInsert`, test/bugs/clients/committing_routine_fails_after_ddl_on_its_table and create_index_fails_beside_committing_routine.
 
+**Regression,** from another tester (a model). A routine that caught an insert's error then got `40001` after any DDL. A caught error depends on the whole catalog, whose lock waited for a later request.
+A constraint violation no longer has that dependency. After any other error, a transaction with a table lock sends that lock at once, so DDL waits for it. DDL between the two locks still gives `40001`.
+The tests are `TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtViolation`, `TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtDataError` and test/bugs/clients/committing_routine_with_caught_error_fails_after_ddl.
+
 ## Open
 
 A transaction of the routine that starts with DDL has edited the catalog before its first request, and cannot adopt another. Other DDL since the routine's `COMMIT` gives `40001`

@@ -107,13 +107,14 @@ func (h *host) ReleaseSavepoint(released any) {
 	h.Runner.CommitSubtransaction(&released.(*routineSavepoint).checkpoint)
 }
 
-func (h *host) RollbackTo(target any) {
+func (h *host) RollbackTo(target any, cause error) error {
 	savepoint := target.(*routineSavepoint)
-	h.Runner.RollBackTo(&savepoint.checkpoint)
+	err := h.Runner.RollBackTo(&savepoint.checkpoint, cause)
 	if h.environment.IsChangingSchema {
 		// The runner does not know the unfinished catalog of the statement that has called the routine.
 		h.environment.Catalog = savepoint.catalog
 	}
+	return err
 }
 
 func (h *host) CheckAccessMode(command string, compiled *exec.Statement) error {

@@ -128,7 +128,9 @@ func (f *frame) runProtected(body []statement, handlers []handler) (jump, *handl
 		if handlers[i].isMatch(sqlstate.Convert(err)) {
 			err = f.addContext(err)
 			f.current = block
-			f.runtime.host.RollbackTo(savepoint)
+			if err := f.runtime.host.RollbackTo(savepoint, err); err != nil {
+				return jump{}, nil, err
+			}
 			return jump{}, &handlers[i], err
 		}
 	}

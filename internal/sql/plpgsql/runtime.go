@@ -39,7 +39,7 @@ type Host interface {
 	ExecuteUtility(node *pg.Node, arguments exec.Arguments) (tag string, err error)
 	// Savepoint starts a subtransaction, and RollbackTo undoes its writes, schema changes, settings and deferred checks.
 	Savepoint() (savepoint any, memorySize int)
-	RollbackTo(savepoint any)
+	RollbackTo(savepoint any, cause error) error
 	// ReleaseSavepoint ends a subtransaction that has succeeded.
 	ReleaseSavepoint(savepoint any)
 	// OpenCursor creates a cursor of the session from the rows that fill adds, and returns its name, which it generates

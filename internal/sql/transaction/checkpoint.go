@@ -1,6 +1,8 @@
 package transaction
 
 import (
+	"slices"
+
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/advisory"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -52,11 +54,18 @@ func (r *Runner) CommitSubtransaction(start *Checkpoint) {
 	r.transaction.isReadOnly = start.isReadOnly
 }
 
-// RollBackTo aborts the exception block that started at target.
-func (r *Runner) RollBackTo(target *Checkpoint) {
+// RollBackTo aborts the exception block that started at target, and has caught cause.
+func (r *Runner) RollBackTo(target *Checkpoint, cause error) error {
 	r.abortSubtransaction(target)
-	// The error may have shown that an object does not exist.
+	// cause may have shown that an object does not exist. A constraint violation cannot.
+	if ConvertError(cause).Code[:2] == "23" || slices.Contains(r.catalogReads.oids, wholeCatalog) {
+		return nil
+	}
 	r.catalogReads.ReadCatalog()
+	if r.hasRoutineEndedTransaction() && r.storage.hasLockedSpans {
+		return r.Verifier.Check() // This sends the lock of ReadCatalog, without which any DDL would fail the routine.
+	}
+	return nil
 }
 
 func (r *Runner) abortSubtransaction(target *Checkpoint) {
