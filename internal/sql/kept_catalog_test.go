@@ -31,7 +31,7 @@ func TestReadOnlyBlockObeysLaterReductionsOfAccess(t *testing.T) {
 		"REVOKE USAGE ON SCHEMA public FROM PUBLIC":          "42501",
 		"REVOKE EXECUTE ON FUNCTION count_rows FROM PUBLIC":  "42501",
 		"REVOKE SELECT ON live FROM team; DROP TABLE other":  "42501",
-		"DELETE FROM live WHERE id = 1; " + addPolicy:        "2",
+		"DELETE FROM live WHERE id = 1; " + addPolicy:        "40001",
 		"CREATE INDEX ON live (n); " + addPolicy:             "40001",
 		"REVOKE SELECT ON live FROM visitor; TRUNCATE live":  "100",
 		"REVOKE SELECT ON other FROM analyst; TRUNCATE live": "100",
@@ -87,4 +87,49 @@ func TestRefusedStatementSendsNoNoticeOfRevokedRows(t *testing.T) {
 		owner.Run(testCase.change + "; CREATE TABLE unrelated ()")
 		assert.Equal(t, []string{"42501"}, runQuery("DO $$ BEGIN "+testCase.body+" END $$"), testCase)
 	}
+}
+
+func TestReadOnlyBlockFollowsAPolicyOnlyIfEarlierResultsHold(t *testing.T) {
+	const addPolicy = "ALTER TABLE live ENABLE ROW LEVEL SECURITY; CREATE POLICY first_rows ON live USING (id <= 2);"
+	for _, testCase := range []struct{ setup, firstQuery, change, expected string }{
+		{"", "TABLE other", "DELETE FROM live WHERE id = 1; " + addPolicy, "2"},
+		{"", "TABLE other", "REVOKE SELECT ON other FROM analyst", "100"},
+		{"", "TABLE live", addPolicy, "40001"},
+		{"", "TABLE pg_policy", addPolicy, "40001"},
+		{addPolicy + "GRANT SELECT ON live TO analyst; CREATE POLICY all_rows ON live TO team USING (true)", "TABLE live", "REVOKE team FROM analyst", "40001"},
+	} {
+		reader, owner := startMigration(t, analystSchema+";"+testCase.setup)
+		reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; " + testCase.firstQuery)
+		owner.Run(testCase.change)
+		assert.Equal(t, testCase.expected, queryValueOrCode(t, reader, "SELECT count(*) FROM live"), testCase)
+	}
+}
+
+func TestReadOnlyBlockComparesOnlyTheAccessThatARoleHasUsed(t *testing.T) {
+	const schema = `; CREATE VIEW exposed AS SELECT count(*) FROM live; CREATE VIEW invoked WITH (security_invoker) AS SELECT count(*) FROM live;
+		GRANT SELECT ON exposed, invoked TO analyst; CREATE FUNCTION count_as_owner() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT count_rows()'`
+	for query, expected := range map[string]string{
+		"TABLE exposed": "100", "SELECT count_as_owner()": "100", "TABLE invoked": "42501", "SELECT 1 FROM exposed, live": "42501",
+		"SELECT count_as_owner(), count_rows()": "42501",
+	} {
+		reader, owner := startMigration(t, analystSchema+schema)
+		reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; SELECT count_as_owner(); " + query)
+		owner.Run("REVOKE SELECT ON live FROM team; REVOKE EXECUTE ON FUNCTION count_rows FROM PUBLIC; CREATE TABLE unrelated ()")
+		assert.Equal(t, expected, queryValueOrCode(t, reader, query), query)
+	}
+}
+
+func TestReadOnlyBlockCopiesNoRevokedRows(t *testing.T) {
+	reader, owner := startMigration(t, analystSchema)
+	reader.Run("SET ROLE analyst; CREATE TEMPORARY TABLE copied (id int)")
+	reader.Run("BEGIN READ ONLY; INSERT INTO copied SELECT id FROM live")
+	owner.Run("REVOKE SELECT ON live FROM team")
+	require.Equal(t, "42501", reader.TryRun("INSERT INTO copied SELECT id FROM live"))
+}
+
+func TestFirstGrantOnAFunctionKeepsItsOwnersAccess(t *testing.T) {
+	reader, owner := startMigration(t, analystSchema+"; GRANT CREATE ON SCHEMA public TO analyst; ALTER FUNCTION count_rows OWNER TO analyst")
+	reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; SELECT count_rows()")
+	owner.Run("GRANT EXECUTE ON FUNCTION count_rows TO visitor")
+	require.Equal(t, "100", reader.Run("SELECT count_rows()"))
 }

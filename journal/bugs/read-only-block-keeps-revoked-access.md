@@ -9,8 +9,12 @@
 **Sibling.** A block that has only read and has lost its locks keeps its catalog too.
 
 **Fix.** Each statement of such a block compares the access of its roles, and of the owners of its views and definer functions, with the latest catalog (`checkLatestAccess`). That covers the objects which the block has used so far.
-If some is lost, and only roles and the privileges and policies of relations have changed, a `READ ONLY` block runs the statement again under the latest catalog, at its snapshot.
+If some is lost, and only roles and the privileges and policies of relations have changed, a `READ ONLY` block runs the statement again under the latest catalog, at its snapshot,
+unless that could [change an earlier result](read-only-block-changes-result-after-policy.md).
 Otherwise it gets `42501` for a lost privilege or role, and `40001` for a policy. The owner's own statements are exempt, so its dump outlives any DDL.
+
+**Gap,** from another tester (a model). An `INSERT` into a temporary table without `RETURNING` skipped the comparison, and so copied revoked rows. Each write of a block without stored writes now has it
+(`TestReadOnlyBlockCopiesNoRevokedRows`, test/bugs/roles/read_only_block_copies_revoked_rows).
 
 **Failed attempt.** A separate request for the latest schema doubled the round trips of a role's `READ ONLY` block. The statement's first read now carries the block's schema version, and is repeated without it if that is outdated.
 

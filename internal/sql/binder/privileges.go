@@ -43,6 +43,9 @@ type accessState struct {
 
 // newUse registers a reference to table. ownerOID is as accessState.viewOwnerOID.
 func (b *Binder) newUse(table *catalog.Table, ownerOID catalog.OID) *relationUse {
+	if access := (plan.ObjectAccess{ObjectOID: table.OID, RoleOID: ownerOID}); !slices.Contains(b.Accesses, access) {
+		b.Accesses = append(b.Accesses, access)
+	}
 	schemas, roleOID := b.Options.Catalog, cmp.Or(ownerOID, b.Options.Access.RoleOID)
 	if b.Options.Access.RoleOID == 0 || len(table.ACLs) == 0 && table.GetOwner() == roleOID && !schemas.EnforcesPolicies(catalog.Access{RoleOID: roleOID}, table) {
 		return nil

@@ -64,7 +64,8 @@ func (c *Catalog) LosesReadPrivilege(changed *Catalog, roleOID OID, object Objec
 		return false
 	}
 	isLost := func(privilege Privileges) bool {
-		return c.HasPrivilege(roleOID, object, privilege) && !changed.HasPrivilege(roleOID, after, privilege)
+		// Without a stored ACL, the owner also has the privileges that do not apply to the object.
+		return GetACLKind(object).GetPrivileges()&privilege != 0 && c.HasPrivilege(roleOID, object, privilege) && !changed.HasPrivilege(roleOID, after, privilege)
 	}
 	table, isTable := object.(*Table)
 	if !isTable || table.IsType() {

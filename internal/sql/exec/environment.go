@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -78,6 +79,8 @@ type CatalogObserver interface {
 	ReadTables(tables []*catalog.Table)
 	// ReadFunction is called likewise for each user-defined function of the plan, and before a routine runs.
 	ReadFunction(oid catalog.OID)
+	// RecordAccess is called likewise for each of plan.Binding.Accesses.
+	RecordAccess(access plan.ObjectAccess)
 	// ReadTypes is called likewise with the objects that define the types of the plan, or of the routine's variables.
 	ReadTypes(definerOIDs []catalog.OID)
 	// ReadCatalog is called before code runs that can look at any object.

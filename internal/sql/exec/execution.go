@@ -114,6 +114,9 @@ func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 		observer.ReadTables(binding.Tables)
 		observer.ReadTables(binding.TypeTables)
 	}
+	for _, access := range binding.Accesses {
+		observer.RecordAccess(access)
+	}
 	for _, oid := range binding.FunctionOIDs {
 		observer.ReadFunction(oid)
 	}

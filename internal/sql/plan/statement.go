@@ -87,6 +87,8 @@ type Binding struct {
 	// Tables lists the tables and views that are read or written, including those behind views. System relations
 	// are listed too.
 	Tables []*catalog.Table
+	// Accesses has an entry for each role whose privileges and policies apply to a relation in Tables.
+	Accesses []ObjectAccess
 	// TypeTables lists the relations whose row types are named.
 	TypeTables []*catalog.Table
 	// TypeDefinerOIDs covers the types that are named, declared for a parameter, or in the signature of a called user-defined function.
@@ -184,3 +186,6 @@ type Expression struct {
 	// Inputs has the register of each column of the site's table, once per alias.
 	Inputs []ColumnID
 }
+
+// ObjectAccess is the use of a relation or function by a role. The RoleOID 0 stands for the current user.
+type ObjectAccess struct{ ObjectOID, RoleOID catalog.OID }

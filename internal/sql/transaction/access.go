@@ -1,12 +1,14 @@
 package transaction
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/schema"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -43,10 +45,48 @@ func (v *Verifier) checkLatestAccess() (err error) {
 		return nil
 	}
 	err = r.compareAccess(kept, latest)
-	if err != nil && r.storage.isPinned && !r.storage.mayHaveWrites && r.retryScope.isRetryable() && kept.DiffersOnlyInAccess(latest) {
+	if err != nil && r.storage.isPinned && !r.storage.mayHaveWrites && r.retryScope.isRetryable() && kept.DiffersOnlyInAccess(latest) &&
+		!r.catalogReads.mayChangeResults(r.retryScope.start.catalogReadCount, kept, latest) {
 		return errAccessChanged
 	}
 	return err
+}
+
+// mayChangeResults reports whether a query of the first count objects can return other rows under latest, which differs from kept only in access.
+func (c *catalogReads) mayChangeResults(count int, kept, latest *catalog.Catalog) bool {
+	hasRoleChange := slices.ContainsFunc(catalog.Diff(kept, latest), func(change catalog.Record) bool {
+		return kept.GetRole(change.OID) != nil || latest.GetRole(change.OID) != nil
+	})
+	return slices.ContainsFunc(c.oids[:count], func(oid catalog.OID) bool {
+		before, after := kept.GetTable(oid), latest.GetTable(oid)
+		return oid == wholeCatalog ||
+			before != nil && after != nil && (before.RowSecurity || after.RowSecurity) && (hasRoleChange || !kept.HasSameRecord(latest, oid))
+	})
+}
+
+// RecordAccess implements exec.CatalogObserver.
+func (c *catalogReads) RecordAccess(access plan.ObjectAccess) {
+	access.RoleOID = cmp.Or(access.RoleOID, c.storage.runner.environment.Access.RoleOID)
+	if !slices.Contains(c.accesses, access) {
+		c.accesses = append(c.accesses, access)
+	}
+}
+
+// listAccessingRoles returns those of roleOIDs whose privileges have applied to an object, or all if it has no entry in accesses.
+func (c *catalogReads) listAccessingRoles(objectOID catalog.OID, roleOIDs []catalog.OID) (accessingOIDs []catalog.OID) {
+	isRecorded := false
+	for _, access := range c.accesses {
+		if access.ObjectOID == objectOID {
+			isRecorded = true
+			if slices.Contains(roleOIDs, access.RoleOID) {
+				accessingOIDs = append(accessingOIDs, access.RoleOID)
+			}
+		}
+	}
+	if !isRecorded {
+		return roleOIDs
+	}
+	return accessingOIDs
 }
 
 // recordCurrentRole precedes each plan with a relation, because a routine can restore its caller's role before checkLatestAccess.
@@ -94,24 +134,32 @@ func (r *Runner) compareAccess(kept, latest *catalog.Catalog) error {
 			continue
 		}
 		objects = append(objects, object)
-		if parent := kept.GetSchema(object.GetHeader().SchemaOID); parent != nil && !slices.Contains(objects, catalog.Object(parent)) {
-			objects = append(objects, parent)
-		}
 		if ownerOID := object.GetHeader().GetOwner(); usesOwnerAccess(object) && !slices.Contains(roleOIDs, ownerOID) {
 			roleOIDs = append(roleOIDs, ownerOID)
 		}
 	}
-	for _, roleOID := range roleOIDs {
-		for _, object := range objects {
+	for _, object := range objects {
+		for _, roleOID := range r.catalogReads.listAccessingRoles(object.GetHeader().OID, roleOIDs) {
 			if err := r.meter.Step(stepsPerAccessComparison); err != nil {
 				return err
-			} else if kept.LosesReadPrivilege(latest, roleOID, object) {
-				return catalog.NewPermissionError(object).WithDetail("A privilege has been revoked since this transaction's first query.")
-			} else if table, isTable := object.(*catalog.Table); isTable && kept.MayLoseRows(latest, roleOID, table) {
-				return sqlstate.Errorf(sqlstate.SerializationFailure, `the row security of "%s" has changed since this transaction's first query`, table.Name).
-					WithHint("The transaction might succeed if retried.")
+			} else if err := compareObjectAccess(kept, latest, roleOID, object); err != nil {
+				return err
 			}
 		}
+	}
+	return nil
+}
+
+// compareObjectAccess is compareAccess for one role, and one object with its schema.
+func compareObjectAccess(kept, latest *catalog.Catalog, roleOID catalog.OID, object catalog.Object) error {
+	const detail = "A privilege has been revoked since this transaction's first query."
+	if parent := kept.GetSchema(object.GetHeader().SchemaOID); parent != nil && kept.LosesReadPrivilege(latest, roleOID, parent) {
+		return catalog.NewPermissionError(parent).WithDetail(detail)
+	} else if kept.LosesReadPrivilege(latest, roleOID, object) {
+		return catalog.NewPermissionError(object).WithDetail(detail)
+	} else if table, isTable := object.(*catalog.Table); isTable && kept.MayLoseRows(latest, roleOID, table) {
+		return sqlstate.Errorf(sqlstate.SerializationFailure, `the row security of "%s" has changed since this transaction's first query`, table.Name).
+			WithHint("The transaction might succeed if retried.")
 	}
 	return nil
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
 
@@ -30,6 +31,8 @@ const definitionFlag catalog.OID = 1 << 31
 type catalogReads struct {
 	oids    []catalog.OID
 	storage *storageTxn
+	// accesses has the roles under which the relations and functions in oids have been used.
+	accesses []plan.ObjectAccess
 	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
 	isEditing bool
 	// cursorReads is nil outside CursorWatcher.WatchReads.
@@ -61,7 +64,10 @@ func (c *catalogReads) addDefinition(oid catalog.OID) {
 	}
 }
 
-func (c *catalogReads) ReadFunction(oid catalog.OID) { c.addWithoutLock(oid) }
+func (c *catalogReads) ReadFunction(oid catalog.OID) {
+	c.addWithoutLock(oid)
+	c.RecordAccess(plan.ObjectAccess{ObjectOID: oid})
+}
 
 func (c *catalogReads) ReadTypes(definerOIDs []catalog.OID) {
 	for _, oid := range definerOIDs {
@@ -96,7 +102,12 @@ func (c *catalogReads) readTemporaryColumns(table *catalog.Table) {
 	}
 }
 
-func (c *catalogReads) truncate(count int) { c.oids = c.oids[:min(count, len(c.oids))] }
+func (c *catalogReads) truncate(count int) {
+	c.oids = c.oids[:min(count, len(c.oids))]
+	if count == 0 {
+		c.accesses = c.accesses[:0]
+	}
+}
 
 // holdUnder reports whether statements that have read the first count objects of before would do the same in after. An error is
 // that of the statement's meter, and so tells nothing about the catalogs.

@@ -51,7 +51,10 @@ func (v *Verifier) verifyStatement(p *portal.Portal, commits bool) (err error) {
 	case p.HasWrites() && r.storage.HasWrites() && !p.Result.ReturnsRows && v.canPostponeCheck(p):
 		v.postponeCheck()
 	case p.HasWrites() && r.retryScope.check == checkComplete && (!p.Result.ReturnsRows || p.Compiled != nil && p.Compiled.IsBlindUpdate()):
-		err = r.storage.CheckWrite(r.environment.StatementContext)
+		// No commit compares the schema version of a write to temporary tables.
+		if err = r.storage.CheckWrite(r.environment.StatementContext); err == nil && !r.storage.mayHaveStoredWrites {
+			err = v.checkLatestAccess()
+		}
 	case (p.Compiled != nil && !p.Compiled.ReadsSystemRelation() || p.Statement.Node.GetDoStmt() != nil) && !v.hasReadRoles:
 		// A query of the catalog is excluded, because its old rows would fail a later replay.
 		err = r.checkAsReader()
