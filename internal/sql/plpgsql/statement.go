@@ -37,7 +37,8 @@ func (p *bodyParser) parseSQLStatement() action {
 	var previous parser.Token
 	text, start := "", p.token.Start
 	// bodyDepth counts the open BEGIN ATOMIC of a created routine, and the CASE expressions within it.
-	for bodyDepth, isCreate := 0, p.isAt("create"); bodyDepth > 0 || !p.isAt(";"); {
+	isCreate := p.isAt("create") && matches(p.peekSecond(), "or", "function", "procedure")
+	for bodyDepth := 0; bodyDepth > 0 || !p.isAt(";"); {
 		switch {
 		case p.token.Kind == parser.TokenEnd:
 			p.failNear("syntax error")
