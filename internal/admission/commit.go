@@ -10,8 +10,8 @@ type commitState struct {
 	allowance atomic.Int64
 	// startCost is the meter's total cost before the COMMIT, which may run until that reaches admittedCost.
 	startCost, admittedCost Cost
-	// deferredUntilCost is zero, or the total cost at which the deferral of DeferAdmission ends.
-	deferredUntilCost Cost
+	// deferredUntilCost is zero, or the total cost at which the deferral of DeferAdmission ends. The watchdog reads it.
+	deferredUntilCost atomic.Int64
 	// isCommitted is the last argument of SetCommitted. The watchdog reads it.
 	isCommitted atomic.Bool
 }
@@ -38,7 +38,8 @@ func (m *Meter) IsCommitted() bool { return m.commit.isCommitted.Load() }
 
 // EndCommit follows a transaction. It ends its COMMIT, if one is running.
 func (m *Meter) EndCommit() {
-	m.hasWritten, m.commit.deferredUntilCost = false, 0
+	m.hasWritten = false
+	m.EndDeferral()
 	if m.IsCommitting() {
 		m.commit.allowance.Store(0)
 	}

@@ -250,7 +250,7 @@ func (m *Meter) endSlice(now, announcedTime time.Duration) error {
 
 func (m *Meter) isReportDue() bool {
 	if m.IsAdmissionDeferred() {
-		return m.totalCost >= m.commit.deferredUntilCost
+		return m.totalCost >= Cost(m.commit.deferredUntilCost.Load())
 	}
 	return m.ShouldReport() || m.isCommitDue()
 }

@@ -194,7 +194,7 @@ func (w *Watchdog) inspectRun(s *watchedStatement) {
 	if !s.isStalled() || m.watch.interruptCause != nil {
 		return
 	}
-	if m.watch.isReporting.CompareAndSwap(false, true) {
+	if (!m.IsAdmissionDeferred() || s.stallTime >= maxDeferredTime) && m.watch.isReporting.CompareAndSwap(false, true) {
 		cost := m.takeCharge()
 		m.watch.reportedCost.Add(int64(cost))
 		go reportStall(*s, m.watch.deferralCount.Load(), cost, m.cpu.chargedCost+m.cpu.otherCost)

@@ -138,6 +138,20 @@ func TestRefusalOfAStallEndsWithTheCommitOfARoutine(t *testing.T) {
 	}
 }
 
+func TestShortStallAfterTheCommitOfARoutineIsNotRefused(t *testing.T) {
+	meter, _ := startWatchedMeter(t, 0)
+	meter.Pause()
+	meter.DeferAdmission()
+	meter.Resume()
+	current := thread.GetCurrent()
+	for startTime := current.GetCPUTime(); current.GetCPUTime()-startTime < 40*time.Millisecond; {
+		continue // As in an assist of the garbage collector.
+	}
+	require.NoError(t, meter.Step(stepsPerCheck))
+	require.False(t, meter.isReportDue())
+	require.Equal(t, errOverBudget, meter.RunInterruptible(unmeteredLoop))
+}
+
 func TestUnmeteredLoopEndsWithItsClient(t *testing.T) {
 	meter, owner := startWatchedMeter(t, time.Hour)
 	owner.isDisconnected.Store(true)

@@ -28,10 +28,10 @@ committed work. And assignments after a `COMMIT` were not paced, so they ran in 
 
 **Cause.** Only the interpreter knew that the routine had not been admitted again. Cost reports, and the checks before notices, errors and results, did not.
 
-**Fix.** The meter holds that state (`internal/admission/routine.go`). Until the routine's next query or `COMMIT`, or 200 RU of computation, its requests are not refused and its cost stays unreported. It then waits, or is refused under a hard ceiling.
+**Fix.** The meter holds that state (`internal/admission/routine.go`). Until the routine's next query or `COMMIT`, or 4,000 RU of computation, its requests are not refused and its cost stays unreported. It then waits, or is refused under a hard ceiling.
 It also asks if the commit's cost has not reached home yet. Ignoring the refusals was tried first, and would let a loop of notices and commits run for ever, because a refusal is free.
 
-**Cost.** Up to 200 RU run in debt after each `COMMIT`. One call of a builtin that announces no cost can still be refused by the watchdog there.
+**Cost.** Up to 4,000 RU run in debt after each `COMMIT`, and are then charged. One call of a builtin that announces no cost and takes over 100 ms can still be refused there.
 
 **Tests.** `TestHardCeilingRefusesOnlyFurtherWorkOfRoutine`, `TestRoutineWaitsForTheBudgetBeforeComputationAfterItsCommit`, and routine_under_hard_ceiling_gets_53400_after_its_commit and
 backfill_with_assignments_fails_halfway in test/bugs/containment.

@@ -13,3 +13,6 @@ stayed in the meter, and ended the statement at its next step.
 
 **The failure of the SQL test** had another cause. Under the race detector, the CPU time of its `INSERT` was 1,200 to 2,200 RU, against a burst of 2,000. So the
 routine was rightly refused before its commit, and left no rows. That test and its two siblings now have a burst of 100,000 RU, and a commit whose modelled cost is several times that.
+
+**A second failure.** A later full run under the race detector failed two subtests of `TestHardCeilingRefusesOnlyFurtherWorkOfRoutine` at the same moment. Over 300 separate runs did not repeat it, so its cause is inferred: 2 ms of CPU time without
+a step, or 5 ms in all, counted as further work, and one assist of the garbage collector can take that long. Both limits are now 100 ms after a commit (`TestShortStallAfterTheCommitOfARoutineIsNotRefused`).
