@@ -216,6 +216,7 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 	case saved.Err != nil, !isBehind && !isSameDatabase:
 		return nil
 	}
+	hasUnsavedRestore := saved.Header.Incarnation != live.Header.Incarnation
 	report := recovery.DatabaseReport{Name: saved.Name, Outcome: recovery.OutcomeRestored, RestorePoint: saved.Time}
 	if report.CopyName, err = r.copyUnsavedRows(ctx, saved, live.Header, isBehind); err != nil {
 		return fmt.Errorf("copy the surviving rows of database %q: %w", saved.Name, err)
@@ -227,7 +228,7 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 		adjustState := func(state kv.State) kv.State { return state }
 		// Only a database with unsaved changes has a copy. A corrupt block may hide a snapshot or a password.
 		if !isBehind && report.CopyName != "" && !errors.Is(r.findInconsistency(saved.Name), errCorruptRows) {
-			if adjustState, err = r.applySurvivingRevocations(ctx, saved); err != nil {
+			if adjustState, err = r.applySurvivingRevocations(ctx, saved, hasUnsavedRestore); err != nil {
 				return fmt.Errorf("read the surviving snapshots and passwords of database %q: %w", saved.Name, err)
 			}
 		}
@@ -246,7 +247,9 @@ func (r *planRestorer) reconcileDatabase(ctx context.Context, saved *backup.Save
 
 // applySurvivingRevocations requires a home range that is as new as saved. It removes the snapshots that home has deleted from saved,
 // and adjustState gives a state home's passwords of roles. It adds no snapshot, since the state of an unsaved one is lost.
-func (r *planRestorer) applySurvivingRevocations(ctx context.Context, saved *backup.SavedDatabase) (adjustState func(kv.State) kv.State, _ error) {
+func (r *planRestorer) applySurvivingRevocations(
+	ctx context.Context, saved *backup.SavedDatabase, hasUnsavedRestore bool,
+) (adjustState func(kv.State) kv.State, _ error) {
 	_, snapshots, listError := r.client.ListSnapshots(ctx, saved.Name)
 	_, _, survivingState, err := r.client.ExportDatabase(ctx, saved.Name)
 	if err := errors.Join(listError, err); err != nil {
@@ -257,6 +260,11 @@ func (r *planRestorer) applySurvivingRevocations(ctx context.Context, saved *bac
 		isListed[snapshot.Version] = true
 	}
 	saved.Snapshots = slices.DeleteFunc(saved.Snapshots, func(snapshot kv.Snapshot) bool { return !isListed[snapshot.Version] })
+	if hasUnsavedRestore {
+		// That restore has reset the counter of OIDs, so only a name identifies a role, as in the restore itself.
+		passwords, err := rolepassword.ReadFromState(survivingState)
+		return func(state kv.State) kv.State { return rolepassword.ReplaceInState(state, slices.Clone(passwords)) }, err
+	}
 	verifiers, err := rolepassword.ReadByRole(survivingState, r.decodeRoleName)
 	return func(state kv.State) kv.State { return verifiers.ReplaceInState(state, r.decodeRoleName) }, err
 }

@@ -27,3 +27,8 @@
 **Limits.** From reading the code: the tombstone's time still decides after a rollback, or after a recovery without a store. The upper bound assumes that the clock of the restore is less than an hour behind that of the recovery.
 
 **Tests.** `TestDeletionWithALateClockCoversALostDatabase`, test/bugs/backup/late_clock_at_deletion_revives_lost_database.
+
+## Open
+
+An independent tester (a model) showed the limit of a recovery without a store: with a clock 2 minutes late at the `DELETE`, `backup restore` creates the lost database and exits with 0. The store has no record of that recovery,
+so only the wall time decides. No fix has been tried. The expected failure is test/bugs/backup/late_clock_after_recovery_without_store_revives_database.

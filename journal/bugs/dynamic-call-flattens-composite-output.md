@@ -8,4 +8,6 @@
 
 **Open.** No fix has been tried.
 
-**Test.** The expected failure test/bugs/sql/dynamic_call_flattens_composite_output.
+Any `CALL` flattens an anonymous record in a polymorphic output in the same way.
+
+**Tests.** The expected failures test/bugs/sql/dynamic_call_flattens_composite_output and call_flattens_anonymous_record_output.

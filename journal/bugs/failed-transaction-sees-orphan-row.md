@@ -72,3 +72,6 @@ Each statement of a transaction that locks only its reads advances the snapshot.
   A transaction block locks its conditions, and needs no pass.
 
 Locking the load's spans after the first passes would end both. It was not built, because two such loads would deadlock where neither can be retried.
+
+The passes before row counts double or triple the cost of a large load beside another writer. An independent tester (a model) got `53400` for 1.2 million rows and 9 updates, which 063643c6 allows.
+They stay, because the old fault was a wrong answer. The expected failure is test/bugs/transactions/row_counts_after_bulk_write_exhaust_budget.

@@ -35,3 +35,6 @@ The tests are `TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtViolation`, 
 A transaction of the routine that starts with DDL has edited the catalog before its first request, and cannot adopt another. Other DDL since the routine's `COMMIT` gives `40001`
 (test/bugs/clients/committing_routine_with_ddl_fails_after_ddl, which is expected to fail). So does DDL in a read-only transaction of the routine, or on a function that its next statement calls.
 The error is explicit, and the routine's earlier commits stay.
+
+An independent tester (a model) found that a caught error outside class 23 now makes unrelated DDL wait for the routine's transaction, because it locks the whole catalog. That stays in place of the earlier `40001`.
+The expected failure is test/bugs/clients/caught_error_of_committing_routine_blocks_unrelated_ddl.

@@ -13,3 +13,5 @@ it checks the ceiling, with the other reservations, in the critical section that
 
 **Tests.** `TestLostReservationsStayWithinTheStorageCeiling`, `TestBlocksWithinTheStorageCeilingCommitAfterLeaderCrash`,
 test/bugs/containment/leader_change_exceeds_storage_ceiling and test/bugs/containment/leader_transfer_exceeds_storage_ceiling.
+
+A refused statement at first dropped its block's earlier reservation, so `COMMIT` got `54000` after `ROLLBACK TO`. An independent tester (a model) found that, and the reservation now stays (test/bugs/containment/refused_statement_drops_storage_reservation).

@@ -21,3 +21,9 @@ Otherwise it gets `42501` for a lost privilege or role, and `40001` for a policy
 **Cost.** After any DDL, each later statement of an open block needs one more request under a role. The refusal also reaches a `FETCH`, and a statement that does not use the revoked object itself.
 
 **Tests.** `TestReadOnlyBlockObeysLaterReductionsOfAccess`, `TestBlockWithoutLocksObeysALaterRevocation`, `TestRefusedStatementSendsNoNoticeOfRevokedRows`, `TestOwnersReadOnlyBlockOutlivesReductionsOfAccess` and test/bugs/roles/read_only_block_keeps_revoked_access.
+
+## Open
+
+An independent tester (a model) found two uses that the comparison misses, as 063643c6 does: `pg_sequence_last_value`, and a call in a routine with `SET role`. No fix has been tried.
+The expected failures are read_only_block_reads_revoked_sequence and read_only_block_calls_revoked_function_under_set_role in test/bugs/roles.
+The same tester's function_calls_slow_down_after_many_roles is fixed: the recorded pairs are sorted.

@@ -12,6 +12,9 @@ Since `ALTER ROLE` [waits for its upload](recovery-undoes-change-of-access.md#ch
 **A regression.** The first fix paired the passwords with the backup's roles by name. Another tester (a model) renamed two roles during an outage of the store, and an unprivileged password then logged in
 to a privileged role. The pairing now uses the key of the role's record. A role that home has dropped has no password, even if another role has taken its name.
 
+**Two more,** from a third tester. A restore in place resets the counter of OIDs, so after an unsaved one the pairing is by name, as in that restore. A verifier that a restore has kept without its role stays under its name.
+The cases are recover_after_unsaved_restore_gives_password_to_other_role and recover_drops_password_of_role_in_snapshot.
+
 **Not changed.** A database that overlaps a corrupt block keeps the backup's snapshots and passwords, since the block may hide any of them.
 Privileges and roles are part of the catalog, which must match the restored rows.
 

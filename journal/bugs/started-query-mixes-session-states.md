@@ -54,3 +54,5 @@ An independent tester (a model) found eight regressions in the first version, fb
 
 The first two attempts leave sql/routine_cursor_keeps_state_of_open, the `pg_settings` scenario of cursor_ignores_implicit_setting_reads, and catalog_cursor_loop_refuses_role_and_ddl.
 sql/join_loop_that_sets_time_zone_gives_0A000 is a regression from `readAheadCheck`. That stays, because without it a join returns the previous tenant's rows.
+
+A sort by an expression or an aggregate still evaluates its select list at each `FETCH`, which 063643c6 did not (sql/routine_cursor_sorted_by_expression_reevaluates_select_list).

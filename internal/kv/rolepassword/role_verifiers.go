@@ -11,7 +11,8 @@ import (
 // NameDecoder returns the name in a catalog record of a role, and the empty string for any other record.
 type NameDecoder func(record kv.Pair) (string, error)
 
-// RoleVerifiers holds verifiers by the catalog key of their role, which a renaming does not change.
+// RoleVerifiers holds verifiers by the catalog key of their role, which a renaming does not change. A verifier without a role, which a
+// restore in place has kept for its name, is under its own key.
 type RoleVerifiers map[string][]byte
 
 // ReadByRole returns the verifiers of the roles of state, which it iterates once.
@@ -21,11 +22,15 @@ func ReadByRole(state kv.State, decodeName NameDecoder) (RoleVerifiers, error) {
 		return nil, err
 	}
 	verifiers := RoleVerifiers{}
+	for _, password := range passwords {
+		verifiers[string(password.Key)] = password.Value
+	}
 	for _, record := range records {
 		name, err := decodeName(record)
 		if err != nil {
 			return nil, err
 		} else if index, exists := slices.BinarySearchFunc(passwords, kv.Pair{Key: makeKey(name)}, compareKeys); exists {
+			delete(verifiers, string(passwords[index].Key))
 			verifiers[string(record.Key)] = passwords[index].Value
 		}
 	}
@@ -51,14 +56,20 @@ func (v RoleVerifiers) makePasswords(state kv.State, decodeName NameDecoder) (pa
 	if err != nil {
 		return nil, err
 	}
+	hasRole := map[string]bool{}
 	for _, record := range records {
-		verifier, exists := v[string(record.Key)]
-		if !exists {
-			continue
-		} else if name, err := decodeName(record); err != nil {
+		name, err := decodeName(record)
+		if err != nil {
 			return nil, err
-		} else if name != "" {
+		}
+		hasRole[string(makeKey(name))] = true
+		if verifier, exists := v[string(record.Key)]; exists && name != "" {
 			passwords = append(passwords, kv.Pair{Key: makeKey(name), Value: verifier})
+		}
+	}
+	for key, verifier := range v {
+		if span.Contains([]byte(key)) && !hasRole[key] {
+			passwords = append(passwords, kv.Pair{Key: []byte(key), Value: verifier})
 		}
 	}
 	slices.SortFunc(passwords, compareKeys)

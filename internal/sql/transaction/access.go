@@ -67,8 +67,11 @@ func (c *catalogReads) mayChangeResults(count int, kept, latest *catalog.Catalog
 // RecordAccess implements exec.CatalogObserver.
 func (c *catalogReads) RecordAccess(access plan.ObjectAccess) {
 	access.RoleOID = cmp.Or(access.RoleOID, c.storage.runner.environment.Access.RoleOID)
-	if !slices.Contains(c.accesses, access) {
-		c.accesses = append(c.accesses, access)
+	index, exists := slices.BinarySearchFunc(c.accesses, access, func(a, b plan.ObjectAccess) int {
+		return cmp.Or(cmp.Compare(a.RoleOID, b.RoleOID), cmp.Compare(a.ObjectOID, b.ObjectOID))
+	})
+	if !exists {
+		c.accesses = slices.Insert(c.accesses, index, access)
 	}
 }
 

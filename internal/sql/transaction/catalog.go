@@ -31,7 +31,7 @@ const definitionFlag catalog.OID = 1 << 31
 type catalogReads struct {
 	oids    []catalog.OID
 	storage *storageTxn
-	// accesses has the roles under which the relations and functions in oids have been used.
+	// accesses has the roles under which the relations and functions in oids have been used. It is sorted by role and object.
 	accesses []plan.ObjectAccess
 	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
 	isEditing bool

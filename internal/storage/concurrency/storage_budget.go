@@ -29,6 +29,7 @@ func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 	}
 	growth := check.SizeDelta - check.DroppedSize
 	return a.withLock(func() error {
+		previousSize := a.tenant.reservedSizes[a.request.TxnID]
 		delete(a.tenant.reservedSizes, a.request.TxnID)
 		requiredSize := growth
 		if growth <= 0 {
@@ -37,6 +38,10 @@ func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 			requiredSize += unreservedAllowance
 		}
 		if a.exceedsCeilingLocked(requiredSize) {
+			// The block can still commit its earlier writes, after a rollback to a savepoint.
+			if previousSize > 0 {
+				a.tenant.reserveSizeLocked(a.request.TxnID, previousSize)
+			}
 			return a.refuseWriteLocked()
 		}
 		a.tenant.reserveSizeLocked(a.request.TxnID, growth)
