@@ -103,6 +103,7 @@ Cases are in test/bugs.
 
 - Under memory pressure, 6 of 3,900 HTTP batches got `57014` for a client that was still connected, against 0 of 2,700 before the change of their memory accounting. The peak rose from 280 to 430 MiB of 512.
 - A deferred trigger that writes 100 kB got `54000` when other blocks' reservations filled the storage ceiling. Blocks that stayed open there across a finalization got `40001`.
+- A lateral claim gets `0A000` for implied filters such as `priority > 4.5` under `> 5`, which it accepted before the comparison of constants. `CALL` with a single `OUT record` gives `42601`.
 - In a split database, an insert of 3,999 text keys got `55P03` behind a duplicate.
 - `node list` briefly showed no replica for a killed node that had 9, so `node drain` might end early. It did not in two tries.
 - `corrupt_replica_count` is 0 for about a second while the node reopens its store.

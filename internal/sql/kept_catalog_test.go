@@ -94,6 +94,7 @@ func TestReadOnlyBlockFollowsAPolicyOnlyIfEarlierResultsHold(t *testing.T) {
 	for _, testCase := range []struct{ setup, firstQuery, change, expected string }{
 		{"", "TABLE other", "DELETE FROM live WHERE id = 1; " + addPolicy, "2"},
 		{"", "TABLE other", "REVOKE SELECT ON other FROM analyst", "100"},
+		{"", "TABLE other", "CREATE INDEX ON live (n); " + addPolicy, "40001"},
 		{"", "TABLE live", addPolicy, "40001"},
 		{"", "TABLE pg_policy", addPolicy, "40001"},
 		{addPolicy + "GRANT SELECT ON live TO analyst; CREATE POLICY all_rows ON live TO team USING (true)", "TABLE live", "REVOKE team FROM analyst", "40001"},

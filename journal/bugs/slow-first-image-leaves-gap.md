@@ -43,4 +43,8 @@ unless the image has at most 4 MiB. The manifest records both in one batch, as i
 
 **Limit,** as read in the code. Nothing spools during the upload of a shared object, which holds the images of up to 4 MiB, or during the completion of an image that closes a gap. A gap follows if either takes over 10 minutes.
 
-**Tests.** `TestFirstImageKeepsItsHistoryWhileItsCommitIsBlocked`, test/bugs/backup/buffered_first_image_leaves_gap.
+## Open
+
+That fix, 852c44ee, was undone. The manifest then listed the image only after the upload of the spooled changes, so a cluster that was lost in between lost a clone whose image was complete.
+Another tester (a model) showed that with test/bugs/backup/uploaded_first_image_is_not_restored. What remains to try is to record the image before those changes.
+The expected failure is test/bugs/backup/buffered_first_image_leaves_gap.
