@@ -38,6 +38,15 @@ A second series compared 61b59b8a in the same way. Its CPU figure is that of the
 
 The viral writer's ranges overlap here. The slower start of blocks remains. These workloads have no split database, large commit or index with a user function.
 
+A third series compared 2f8ccf3e. The first query's latency was not recorded in it.
+
+| | 063643c6 | 2f8ccf3e |
+| --- | --- | --- |
+| App mix, CPU per operation in µs, last phase | 519, 522, 484 | 534, 506, 502 |
+| `tpcb`, commits/s | 4,251; 3,737; 4,520 | 3,826; 4,271; 4,112 |
+| `payload`, commits/s | 75, 74, 80 | 58, 67, 60 |
+| `orm-order-uniform`, commits/s | 694, 680, 772 | 455, 501, 497 |
+
 The files in [bugs](bugs) have the costs of single fixes, from single runs on a busy machine. The largest are these:
 
 | Fix | Cost |
@@ -49,4 +58,5 @@ The files in [bugs](bugs) have the costs of single fixes, from single runs on a 
 | [The trusted link rate](bugs/outdated-link-rate-acknowledges-large-commits.md) | A lone `COPY` of 20 MB took 1.0 to 1.4 s in place of 0.3 to 0.5 s. With a distant store, one database loads at a third of its former rate. |
 | [No commit groups](bugs/commit-group-spreads-outage.md) | Concurrent inserts into a split database take up to twice the CPU time. That figure is the groups' earlier gain, and was not measured again. |
 | [Pacing of routines](bugs/committing-loop-escapes-budget.md) | Beyond the burst, a committing backfill runs at the base rate. |
+| [Conditions of bulk writes](bugs/failed-transaction-sees-orphan-row.md) | Beside other writers, output after a large load verifies it again, which can triple its cost. |
 | Confirmation of statements and passwords | One more round trip for each HTTP read, and for each cached query of a routine: 120 ms in place of 5 ms for 1,000 calls. |

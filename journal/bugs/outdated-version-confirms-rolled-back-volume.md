@@ -63,8 +63,9 @@ at its former address, and the volume was rolled back to before the move (test/b
 
 **Cost.** The wait remains if no live peer saw the successor's first start, as when both other voters were down then, and before the finalization. It is the safe side of that ambiguity, and `--accept-old-disk` ends it.
 
-**Tests.** The three cases, `TestRebootedNodeLearnsOfASuccessorFromAPeer`, and internal/storage/replaced_peers_test.go.
+**Tests.** The two cases of lost commits, `TestRebootedNodeLearnsOfASuccessorFromAPeer`, and internal/storage/replaced_peers_test.go.
 
 ## Open
 
-That wait is a regression from 063643c6 in availability. `TestOpenBugRebootedNodesAwaitAnUnseenSuccessor` shows it.
+That wait is a regression from 063643c6 in availability. `TestOpenBugRebootedNodesAwaitAnUnseenSuccessor` shows it in about half of its seeds.
+test/bugs/replication/rebooted_node_awaits_restarted_successor failed in one of two runs, and is an expected failure. The cause of that run was not examined.

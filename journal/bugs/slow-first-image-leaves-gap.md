@@ -36,7 +36,7 @@ An attempt that really stalls is repeated later: by 0.1 s after sending at 10 MB
 
 **Cause.** An S3 upload buffers three parts of 8 MiB. Its completion, which sends those, followed the last segment, so nothing spooled the changes or extended the journal meanwhile.
 
-**Fix.** The completion runs in the background like any page (`segmentWriter.finishImage`), and segments continue until it ends. The changes therefore go to an archive of their own,
+**Attempt, undone.** The completion runs in the background like any page (`segmentWriter.finishImage`), and segments continue until it ends. The changes therefore go to an archive of their own,
 unless the image has at most 4 MiB. The manifest records both in one batch, as it does for a short image and its changes. No format changes.
 
 **Cost.** One more archive for each long first image.
@@ -45,6 +45,6 @@ unless the image has at most 4 MiB. The manifest records both in one batch, as i
 
 ## Open
 
-That fix, 852c44ee, was undone. The manifest then listed the image only after the upload of the spooled changes, so a cluster that was lost in between lost a clone whose image was complete.
+That attempt, 852c44ee, was undone. The manifest then listed the image only after the upload of the spooled changes, so a cluster that was lost in between lost a clone whose image was complete.
 Another tester (a model) showed that with test/bugs/backup/uploaded_first_image_is_not_restored. What remains to try is to record the image before those changes.
 The expected failure is test/bugs/backup/buffered_first_image_leaves_gap.
