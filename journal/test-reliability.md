@@ -47,3 +47,8 @@ It now waits for that count to reach zero. Its bound on the rows that a point re
 | --- | --- | --- | --- |
 | `TestDataPathServesWhileSystemRangeIsDown` | 6 of 144 runs on overloaded cores, and 3 of 144 on 063643c6 | In all nine, placement was moving a range's only replica to the node that the test stopped. | The other node runs without placement. 192 of 192 runs passed. |
 | `TestNodeAcceptsNoReplicaBeyondItsLimit` | Once, on busy cores | The node joined during the initial splits, which doubled its three replicas. | It joins after them. 192 of 192 runs passed. |
+
+## A test that needed a young process
+
+`TestDroppedHistoryRejectsOldSnapshots` looped without end in the third of three repetitions on busy cores. It waits for history in epoch 0, and the version clock leaves that 134 s after the start of the process.
+It now uses the slow clock. Its statements and assertions are unchanged.

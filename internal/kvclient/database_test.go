@@ -272,7 +272,8 @@ func TestSequencesIncreaseAcrossLeaderships(t *testing.T) {
 }
 
 func TestDroppedHistoryRejectsOldSnapshots(t *testing.T) {
-	cluster := storagetest.NewCluster(t)
+	// The version clock starts at the age of the process, and this test needs epoch 0.
+	cluster := storagetest.NewClusterWithClock(t, storagetest.SlowClock)
 	database := cluster.AddDatabase("test")
 	incrementCount := 0
 	increment := func() {
