@@ -93,6 +93,8 @@ func isDamagedBy(r *replica, damage *engine.Damage) bool {
 	return slices.ContainsFunc(damage.ListClusterSpans(), r.descriptor.Span.Overlaps)
 }
 
+func isOnlyReplica(r *replica) bool { return len(r.descriptor.Replicas) == 1 }
+
 func (s *Store) listAffectedReplicas(damage *engine.Damage) []*replica {
 	return slices.DeleteFunc(s.directory.byStartKey.Values(), func(r *replica) bool { return !isDamagedBy(r, damage) })
 }
@@ -124,7 +126,8 @@ func (s *Store) tickDamage() {
 	for _, damage := range tracker.damages {
 		affected := s.listAffectedReplicas(damage)
 		if tracker.isPatchDue = s.collectSources(affected); !tracker.isPatchDue {
-			if s.tickCount-tracker.inspectionTick > slowSourceQueryIntervalTicks {
+			// Until the suspension, failing compactions delay every database's bulk writes.
+			if s.tickCount-tracker.inspectionTick > slowSourceQueryIntervalTicks || slices.ContainsFunc(affected, isOnlyReplica) {
 				storageEngine.SuspendCompactions(damage)
 			}
 			continue
