@@ -11,3 +11,4 @@
 **Cost.** None.
 
 **Tests.** test/bugs/clients/pipeline_restart_skips_sequence_values.
+The case runs on one storage node without splits, and expects no gap at all. On three nodes, a split and a leader change could each skip up to 1,024 values.

@@ -9,7 +9,8 @@ ROW_COUNT = 6000
 
 
 def check():
-    with Cluster() as cluster:
+    # Each leader change or split skips up to 1,024 values, so these flags allow neither.
+    with Cluster("--storage-nodes", "1", "--ranges-per-node=-1", "--hot-ru-per-second", "1000000000") as cluster:
         cluster.create_database("shop")
         connection = cluster.connect("shop")
         connection.execute("CREATE SEQUENCE invoices; CREATE SEQUENCE receipts; CREATE TABLE sale (invoice int, receipt int)")
@@ -19,8 +20,7 @@ def check():
             if IS_CONTROL:
                 pipeline.sync()
             maximums = cursor.fetchone()
-        # A leader change, which a young cluster can have, skips up to 1,024 values.
-        if max(maximums) > ROW_COUNT + 1024:
+        if maximums != (ROW_COUNT, ROW_COUNT):
             return f"expected the maximum {ROW_COUNT} for both sequences, got {maximums}"
 
 
