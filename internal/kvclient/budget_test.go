@@ -480,3 +480,17 @@ func TestBlocksWithinTheStorageCeilingCommitAfterLeaderCrash(t *testing.T) {
 		requireCommit(t, block)
 	}
 }
+
+func TestOpeningADatabaseKeepsItsBudgetLevel(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	database, meter := cluster.AddDatabase("test"), admission.NewUnlimitedMeter()
+	meter.SetClassifier(database.GetClassifier())
+	database.GetClassifier().SetLevel(admission.LevelElastic | admission.LevelOnlyCheap)
+	reopened, _, _, err := cluster.OpenDatabase(ctx, "test", 0)
+	require.NoError(t, err)
+	require.Same(t, database.GetClassifier(), reopened.GetClassifier())
+	require.True(t, meter.NeedsName())
+	_, err = readNumber(beginTxn(database, false), 1, kv.LockNone)
+	require.NoError(t, err)
+	require.False(t, meter.NeedsName(), "the reply to a charged request must end the level")
+}

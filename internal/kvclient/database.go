@@ -87,6 +87,7 @@ func (d *database) send(ctx context.Context, clusterKey []byte, request *message
 	}
 	err := d.client.send(ctx, clusterKey, request, response)
 	request.Cost, request.RefusedCount = 0, 0
+	d.budget.observeLevel(response)
 	d.budget.observeStorage(response)
 	if hasStatus(err, message.StatusThrottled) {
 		d.budget.selectRefusal(request, response).rememberDelay(request.Stage, response.Details.RetryDelay, d.client.runtime.Now())

@@ -39,11 +39,15 @@ func (b *budgetState) attachReports(request *message.Request) {
 	}
 }
 
-// observeStorage stores only changes, so that readers do not contend for the cache line.
-func (b *budgetState) observeStorage(response *message.Response) {
+// observeLevel takes only the reply to a request for the database's incarnation. Home sets no BudgetLevel in any other.
+func (b *budgetState) observeLevel(response *message.Response) {
 	if response.MaxStorageSize != 0 {
 		b.classifier.SetLevel(response.BudgetLevel)
 	}
+}
+
+// observeStorage stores only changes, so that readers do not contend for the cache line.
+func (b *budgetState) observeStorage(response *message.Response) {
 	if response.MaxStorageSize != 0 && (response.StorageBytes != b.storageBytes.Load() || response.MaxStorageSize != b.maxStorageSize.Load() ||
 		response.IsOverWriteVolume != b.isOverWriteVolume.Load()) {
 		b.isOverWriteVolume.Store(response.IsOverWriteVolume)

@@ -6,6 +6,6 @@
 
 **Cause.** The reply that opens a database is not charged, so it has no `BudgetLevel`, and `observeStorage` takes that for the end of the debt.
 
-**Open.** No fix has been tried.
+**Fix.** Only the reply to a request for the database's incarnation sets the level (`observeLevel`).
 
-**Test.** The expected failure test/bugs/containment/login_resets_history_of_expensive_texts.
+**Tests.** `TestOpeningADatabaseKeepsItsBudgetLevel` and test/bugs/containment/login_resets_history_of_expensive_texts.
