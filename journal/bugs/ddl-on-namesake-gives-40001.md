@@ -10,7 +10,15 @@
 
 **Tests.** In test/bugs/transactions, grant_on_schema_named_as_role_gives_40001 and altered_namesake_table_gives_40001.
 
-## Open
+## Names of indexes and array types
 
-An independent tester (a model) found that `hidesObject` ignores the names of new indexes, as in 063643c6. A block then commits after an index has hidden its table's name. No fix has been tried.
-The expected failure is test/bugs/transactions/block_outlives_index_that_hides_its_table.
+**How it showed.** An independent tester (a model) found that a block committed after a new index had hidden its table's name, as in 063643c6.
+
+**Cause.** `hidesObject` compared only the names of whole objects, and so no name of an index, an array type or a built-in type.
+
+**Fix.** An index that is new, renamed or moved to another schema counts as a new name. A new name also fails a block that has used an index of that name, a type whose name differs by the `_` of an array,
+or a built-in type of that name. The last is tested under the session's current search path, if that lists `pg_catalog` after another schema.
+
+**Cost.** DDL that gives an index the name of any other kind of object waits for all blocks that hold locks. Equal names of indexes in different schemas cause no wait.
+
+**Tests.** `TestBlockDoesNotOutliveDDLThatHidesAUsedName` and test/bugs/transactions/block_outlives_index_that_hides_its_table.

@@ -3,7 +3,6 @@ package transaction
 import (
 	"slices"
 
-	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -31,7 +30,7 @@ const definitionFlag catalog.OID = 1 << 31
 type catalogReads struct {
 	oids    []catalog.OID
 	storage *storageTxn
-	// accesses has the roles under which the relations and functions in oids have been used. It is sorted by role and object.
+	// accesses has the roles under which relations, sequences and functions have been used. It is sorted by role and object.
 	accesses []plan.ObjectAccess
 	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
 	isEditing bool
@@ -128,7 +127,7 @@ func (c *catalogReads) holdUnder(count int, before, after *catalog.Catalog) (boo
 				return false, err
 			}
 		}
-		if current != nil && !matchesSameReferences(old, current) && hidesObject(before, after, current) {
+		if current != nil && c.hidesObject(used, before, after, old, current) {
 			return false, nil
 		}
 	}
@@ -143,7 +142,7 @@ func (c *catalogReads) isAffected(used []catalog.OID, before, after *catalog.Cat
 	}
 	switch old := old.(type) {
 	case *catalog.Schema:
-		return isAffectedBySchema(c.storage.runner.meter, used, before, after, old)
+		return c.isAffectedBySchema(used, before, after, old)
 	case *catalog.Table:
 		if current := after.GetTable(oid); isRelation(old) && hasSameColumns(old, current) {
 			return isUsed(used, before, old) && !hasSameRowType(old, current), nil
@@ -153,8 +152,9 @@ func (c *catalogReads) isAffected(used []catalog.OID, before, after *catalog.Cat
 }
 
 // isAffectedBySchema is isAffected for a schema. A change of its name or of USAGE on it amounts to dropping and creating its members.
-func isAffectedBySchema(meter *admission.Meter, used []catalog.OID, before, after *catalog.Catalog, old *catalog.Schema) (_ bool, err error) {
+func (c *catalogReads) isAffectedBySchema(used []catalog.OID, before, after *catalog.Catalog, old *catalog.Schema) (_ bool, err error) {
 	const stepsPerRole = 32
+	meter := c.storage.runner.meter
 	// The members of a dropped schema have changes of their own.
 	current := after.GetSchema(old.OID)
 	changesUsage := func(role *catalog.Role) bool {
@@ -168,7 +168,7 @@ func isAffectedBySchema(meter *admission.Meter, used []catalog.OID, before, afte
 	for member := range catalog.IterateObjects[catalog.Object](before) {
 		if err := meter.Step(1); err != nil {
 			return false, err
-		} else if member.GetHeader().SchemaOID == old.OID && (isUsed(used, before, member) || hidesObject(before, after, member)) {
+		} else if member.GetHeader().SchemaOID == old.OID && (isUsed(used, before, member) || c.hidesObject(used, before, after, nil, member)) {
 			return true, nil
 		}
 	}
@@ -240,14 +240,55 @@ func hasSameRowType(before, after *catalog.Table) bool {
 // RecordRoutineCall precedes the execution of a routine.
 func (r *Runner) RecordRoutineCall() { r.catalogReads.add(routineCalls) }
 
-// hidesObject reports whether a name that resolved in before could resolve to added instead. An object that has
-// lost the name counts as changed instead, so several changes hold together if each holds, as ExcludeReaders assumes.
-func hidesObject(before, after *catalog.Catalog, added catalog.Object) bool {
-	header := added.GetHeader()
-	if _, isFunction := added.(*catalog.Function); isFunction && len(builtins.LookupFunctions(header.Name)) > 0 {
+// hidesObject reports whether a name that resolved in before could resolve to current or one of its indexes instead. old is the
+// earlier version of current, or nil. An object that has lost the name counts as changed instead, so several changes hold together
+// if each holds, as ExcludeReaders assumes.
+func (c *catalogReads) hidesObject(used []catalog.OID, before, after *catalog.Catalog, old, current catalog.Object) bool {
+	header := current.GetHeader()
+	names := listNewIndexNames(old, current)
+	if !matchesSameReferences(old, current) {
+		names = append(names, header.Name)
+		if _, isFunction := current.(*catalog.Function); isFunction && len(builtins.LookupFunctions(header.Name)) > 0 {
+			return true
+		} else if catalog.GetDefinedType(current) != nil && c.hidesType(used, before, header.Name) {
+			return true
+		}
+	}
+	hasNamesake := func(name string) bool {
+		return before.HasOtherObjectNamed(name, header.OID) && after.HasOtherObjectNamed(name, header.OID)
+	}
+	// The schemas of one database often have equal index names, so only a used index counts.
+	isHiddenIndex := func(oid catalog.OID) bool {
+		index := before.GetRelation(oid).Index
+		return index != nil && slices.Contains(names, index.Name)
+	}
+	return slices.ContainsFunc(names, hasNamesake) || len(names) > 0 && slices.ContainsFunc(used, isHiddenIndex)
+}
+
+// listNewIndexNames returns the names of the indexes of current that old, which may be nil, does not have in the same schema.
+func listNewIndexNames(old, current catalog.Object) (names []string) {
+	table, isTable := current.(*catalog.Table)
+	if !isTable {
+		return nil
+	}
+	oldTable, _ := old.(*catalog.Table)
+	for index := range table.IterateIndexes() {
+		if oldTable == nil || oldTable.SchemaOID != table.SchemaOID || oldTable.FindIndex(index.Name) == nil {
+			names = append(names, index.Name)
+		}
+	}
+	return names
+}
+
+// hidesType is the part of hidesObject for a new type name that conflicts with a built-in type, or through the name of an array type.
+func (c *catalogReads) hidesType(used []catalog.OID, before *catalog.Catalog, name string) bool {
+	if types.LookupName(name) != nil && slices.Index(c.storage.runner.environment.SearchPath.Schemas, catalog.SystemSchemaName) > 0 {
 		return true
 	}
-	return before.HasOtherObjectNamed(header.Name, header.OID) && after.HasOtherObjectNamed(header.Name, header.OID)
+	return slices.ContainsFunc(used, func(entry catalog.OID) bool {
+		definer := before.GetObject(entry &^ definitionFlag)
+		return entry&definitionFlag != 0 && definer != nil && (name == "_"+definer.GetHeader().Name || "_"+name == definer.GetHeader().Name)
+	})
 }
 
 // observedNames registers the objects that values of regclass and similar types name.
