@@ -134,3 +134,33 @@ func TestFirstGrantOnAFunctionKeepsItsOwnersAccess(t *testing.T) {
 	owner.Run("GRANT EXECUTE ON FUNCTION count_rows TO visitor")
 	require.Equal(t, "100", reader.Run("SELECT count_rows()"))
 }
+
+func TestReadOnlyBlockComparesAccessOutsideQueriesOfRelations(t *testing.T) {
+	const schema = `; GRANT visitor TO CURRENT_USER; CREATE SEQUENCE serial; GRANT SELECT, USAGE ON serial TO analyst;
+		CREATE VIEW exposed AS SELECT last_value FROM serial, live LIMIT 1; GRANT SELECT ON exposed TO analyst;
+		CREATE FUNCTION get_constant() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 7; END';
+		CREATE FUNCTION call_as_visitor() RETURNS int LANGUAGE plpgsql SET role = visitor AS 'BEGIN RETURN get_constant(); END';
+		CREATE FUNCTION get_visitor_name() RETURNS name LANGUAGE plpgsql SET role = visitor AS 'BEGIN RETURN current_user; END'`
+	const revokeSequence, revokeFunction = "REVOKE ALL ON serial FROM analyst", "REVOKE EXECUTE ON FUNCTION get_constant FROM PUBLIC"
+	for _, testCase := range []struct{ query, change, expected string }{
+		{"SELECT pg_sequence_last_value('serial')", revokeSequence, "42501"},
+		{"SELECT pg_sequence_last_value(oid) FROM pg_class WHERE relname = 'serial'", revokeSequence, "42501"},
+		{"SELECT last_value FROM pg_sequences", revokeSequence, "42501"},
+		{"SELECT currval('serial')", revokeSequence, "42501"},
+		{"SELECT lastval()", revokeSequence, "42501"},
+		{"LOCK live IN ACCESS SHARE MODE", "REVOKE SELECT ON live FROM team", "42501"},
+		{"SELECT call_as_visitor()", revokeFunction, "42501"},
+		{"DO 'BEGIN PERFORM get_constant(); RESET ROLE; END'", revokeFunction, "42501"},
+		{"SELECT get_visitor_name()", "REVOKE visitor FROM CURRENT_USER", "42501"},
+		{"TABLE exposed", revokeSequence, ""},
+		{"SELECT call_as_visitor(), lastval()", revokeFunction + "; GRANT EXECUTE ON FUNCTION get_constant TO visitor", ""},
+	} {
+		t.Run(testCase.query, func(t *testing.T) {
+			t.Parallel()
+			reader, owner := startMigration(t, analystSchema+schema+"; SELECT nextval('serial')")
+			reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; TABLE exposed")
+			owner.Run(testCase.change)
+			require.Equal(t, testCase.expected, reader.TryRun(testCase.query))
+		})
+	}
+}

@@ -22,8 +22,16 @@ Otherwise it gets `42501` for a lost privilege or role, and `40001` for a policy
 
 **Tests.** `TestReadOnlyBlockObeysLaterReductionsOfAccess`, `TestBlockWithoutLocksObeysALaterRevocation`, `TestRefusedStatementSendsNoNoticeOfRevokedRows`, `TestOwnersReadOnlyBlockOutlivesReductionsOfAccess` and test/bugs/roles/read_only_block_keeps_revoked_access.
 
-## Open
+## Checks outside a query of a relation
 
-An independent tester (a model) found two uses that the comparison misses, as 063643c6 does: `pg_sequence_last_value`, and a call in a routine with `SET role`. No fix has been tried.
-The expected failures are read_only_block_reads_revoked_sequence and read_only_block_calls_revoked_function_under_set_role in test/bugs/roles.
-The same tester's function_calls_slow_down_after_many_roles is fixed: the recorded pairs are sorted.
+**How it showed.** An independent tester (a model) found two uses that the comparison missed, as 063643c6 does: `pg_sequence_last_value`, and a call in a routine with `SET role`.
+So did `currval`, `lastval`, `pg_sequences`, `LOCK TABLE`, a call before a routine's `RESET ROLE`, and a `SET role` clause after the end of that membership.
+
+**Cause.** Only plans recorded an access, and only a plan with a relation recorded its role.
+
+**Fix.** `Environment.CheckPrivilege` and `LOCK TABLE` record their access. Each access and each change of the role records that role.
+
+**Cost.** After such a `REVOKE`, `pg_sequences` gives `42501`, where PostgreSQL shows a null `last_value`. Functions that only describe privileges, such as `has_table_privilege`, still read the block's catalog.
+
+**Tests.** `TestReadOnlyBlockComparesAccessOutsideQueriesOfRelations`, and read_only_block_reads_revoked_sequence and read_only_block_calls_revoked_function_under_set_role in test/bugs/roles.
+The same tester's function_calls_slow_down_after_many_roles is fixed too: the recorded pairs are sorted.

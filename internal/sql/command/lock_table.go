@@ -6,6 +6,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -39,6 +40,7 @@ func listLockPrivileges(mode kv.SpanLockMode) catalog.Privileges {
 // lockRelation locks a table, or the tables behind a view, with the privileges of roleOID.
 func (e *Executor) lockRelation(table *catalog.Table, roleOID catalog.OID, node *pg.LockStmt, isVisited map[catalog.OID]bool) error {
 	mode := kv.SpanLockMode(node.Mode)
+	e.environment.CatalogObserver.RecordAccess(plan.ObjectAccess{ObjectOID: table.OID, RoleOID: roleOID})
 	if err := e.environment.Catalog.CheckPrivilege(roleOID, table, listLockPrivileges(mode)); err != nil {
 		return err
 	}

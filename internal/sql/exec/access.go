@@ -17,6 +17,9 @@ func (e *Environment) GetRoleNames() catalog.RoleNames {
 
 // CheckPrivilege fails unless the current user holds one of privileges on object.
 func (e *Environment) CheckPrivilege(object catalog.Object, privileges catalog.Privileges) error {
+	if e.CatalogObserver != nil {
+		e.CatalogObserver.RecordAccess(plan.ObjectAccess{ObjectOID: object.GetHeader().OID})
+	}
 	return e.Catalog.CheckPrivilege(e.Access.RoleOID, object, privileges)
 }
 

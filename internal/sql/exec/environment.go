@@ -79,7 +79,7 @@ type CatalogObserver interface {
 	ReadTables(tables []*catalog.Table)
 	// ReadFunction is called likewise for each user-defined function of the plan, and before a routine runs.
 	ReadFunction(oid catalog.OID)
-	// RecordAccess is called likewise for each of plan.Binding.Accesses.
+	// RecordAccess is called likewise for each of plan.Binding.Accesses, and for each privilege check outside a plan.
 	RecordAccess(access plan.ObjectAccess)
 	// ReadTypes is called likewise with the objects that define the types of the plan, or of the routine's variables.
 	ReadTypes(definerOIDs []catalog.OID)

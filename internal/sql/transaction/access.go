@@ -66,13 +66,29 @@ func (c *catalogReads) mayChangeResults(count int, kept, latest *catalog.Catalog
 
 // RecordAccess implements exec.CatalogObserver.
 func (c *catalogReads) RecordAccess(access plan.ObjectAccess) {
-	access.RoleOID = cmp.Or(access.RoleOID, c.storage.runner.environment.Access.RoleOID)
+	if access.RoleOID == 0 {
+		access.RoleOID = c.storage.runner.environment.Access.RoleOID
+		if !c.storage.runner.Session.HasDefiner() {
+			c.storage.runner.Verifier.recordCurrentRole() // compareAccess adds the owners of definer functions.
+		}
+	}
 	index, exists := slices.BinarySearchFunc(c.accesses, access, func(a, b plan.ObjectAccess) int {
 		return cmp.Or(cmp.Compare(a.RoleOID, b.RoleOID), cmp.Compare(a.ObjectOID, b.ObjectOID))
 	})
 	if !exists {
 		c.accesses = slices.Insert(c.accesses, index, access)
 	}
+}
+
+// listUsedOIDs adds the objects of accesses to oids, which lacks the sequences that functions have only read.
+func (c *catalogReads) listUsedOIDs() []catalog.OID {
+	oids := slices.Clone(c.oids)
+	for _, access := range c.accesses {
+		if !slices.Contains(c.oids, access.ObjectOID) {
+			oids = append(oids, access.ObjectOID)
+		}
+	}
+	return oids
 }
 
 // listAccessingRoles returns those of roleOIDs whose privileges have applied to an object, or all if it has no entry in accesses.
@@ -92,7 +108,8 @@ func (c *catalogReads) listAccessingRoles(objectOID catalog.OID, roleOIDs []cata
 	return accessingOIDs
 }
 
-// recordCurrentRole precedes each plan with a relation, because a routine can restore its caller's role before checkLatestAccess.
+// recordCurrentRole accompanies each use of an object and each change of the role, because a routine can restore its caller's role
+// before checkLatestAccess.
 func (v *Verifier) recordCurrentRole() {
 	if oid := v.runner.environment.Access.RoleOID; oid != 0 && !slices.Contains(v.usedRoleOIDs, oid) {
 		v.usedRoleOIDs = append(v.usedRoleOIDs, oid)
@@ -131,7 +148,7 @@ func (r *Runner) compareAccess(kept, latest *catalog.Catalog) error {
 	}
 	var objects []catalog.Object
 	roleOIDs := slices.Clone(r.Verifier.usedRoleOIDs)
-	for _, oid := range r.catalogReads.oids {
+	for _, oid := range r.catalogReads.listUsedOIDs() {
 		object := kept.GetObject(oid)
 		if oid < catalog.FirstUserOID || object == nil {
 			continue

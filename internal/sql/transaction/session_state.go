@@ -67,8 +67,12 @@ func (r *Runner) SetSettings(current, session *settings.Values) error {
 	if err := r.RecordEffect(EffectSession); err != nil {
 		return err
 	}
+	previousRoleOID := r.environment.Access.RoleOID
 	r.Session.current.settings, r.Session.current.sessionSettings = current, session
 	r.Session.applyState()
+	if r.environment.Access.RoleOID != previousRoleOID {
+		r.Verifier.recordCurrentRole()
+	}
 	return nil
 }
 
