@@ -49,7 +49,7 @@ func (r *Runner) setSavepoints(top *savepoint) {
 // IsBlock reports whether a transaction block is open.
 func (r *Runner) IsBlock() bool { return r.transaction.state.isInBlock() }
 
-// IsSnapshotOnly reports whether the block has been read-only since its first query, and stays so.
+// IsSnapshotOnly reports whether the block has been read-only since its first query, and stays so once it has read a row.
 func (r *Runner) IsSnapshotOnly() bool { return r.transaction.isSnapshotOnly }
 
 // IsInAnyBlock is IsBlock that also accepts an implicit block.

@@ -31,6 +31,7 @@ type Checkpoint struct {
 	catalogReadCount int
 	hasQueried       bool
 	hasTakenSnapshot bool
+	isSnapshotOnly   bool
 	abortedOIDFloor  catalog.OIDFloor
 }
 
@@ -41,7 +42,7 @@ func (r *Runner) MakeCheckpoint() Checkpoint {
 		state: r.Session.current, isBlock: t.state.isInBlock(), isReadOnly: t.isReadOnly, deferred: r.environment.Deferred.Mark(), portalSerial: r.portals.GetSerial(),
 		savepoints: t.savepoints, sequences: r.sequences.getSnapshot(), catalogReadCount: len(r.catalogReads.oids), abortedOIDFloor: t.abortedOIDFloor,
 		hasQueried: t.hasQueried, hasTakenSnapshot: t.hasTakenSnapshot, mayHaveWrites: r.storage.mayHaveWrites || t.writeState != writesIntact,
-		createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.AdvisoryLocks.getCounts(),
+		createdSequenceCount: len(r.sequences.createdIDs), advisoryLocks: r.AdvisoryLocks.getCounts(), isSnapshotOnly: t.isSnapshotOnly,
 	}
 	if r.storage.Txn != nil {
 		created.storage = r.storage.Savepoint()
@@ -106,7 +107,7 @@ func (r *Runner) rewindTo(target *Checkpoint) {
 	t := &r.transaction
 	r.setSavepoints(target.savepoints)
 	t.hasQueried, t.isCommitting, t.abortedOIDFloor = target.hasQueried, false, target.abortedOIDFloor
-	t.hasTakenSnapshot = target.hasTakenSnapshot
+	t.hasTakenSnapshot, t.isSnapshotOnly = target.hasTakenSnapshot, t.isSnapshotOnly || target.isSnapshotOnly
 	r.catalogReads.truncate(target.catalogReadCount)
 	r.sequences.restore(target.sequences)
 	r.portals.DiscardRoutineCursors(target.portalSerial)

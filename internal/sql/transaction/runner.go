@@ -180,7 +180,7 @@ type transaction struct {
 	continuesRoutine bool
 	// isInteractive is set once the transaction is known to outlast its first retry scope.
 	isInteractive bool
-	// isSnapshotOnly is set if the transaction has been read-only since its first query, and stays so.
+	// isSnapshotOnly is set if the transaction has been read-only since its first query. Only endSnapshotOnlyMode ends that.
 	isSnapshotOnly bool
 	savepoints     *savepoint
 	// startSerial precedes the portals of the transaction.

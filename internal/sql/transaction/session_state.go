@@ -88,14 +88,24 @@ func (r *Runner) SetReadOnly(isReadOnly bool) error {
 		return kv.NewReadOnlyError("set transaction read-write mode")
 	}
 	t := &r.transaction
-	if t.isReadOnly && !isReadOnly && (t.hasQueried || t.savepoints != nil) {
+	if t.isReadOnly && !isReadOnly && !r.canEndReadOnlyMode() {
 		return sqlstate.Errorf(sqlstate.ActiveSQLTransaction, "transaction read-write mode must be set before any query")
 	}
 	if err := r.RecordEffect(EffectSession); err != nil {
 		return err
 	}
 	t.isReadOnly = isReadOnly
+	if !isReadOnly && t.hasQueried && t.isSnapshotOnly {
+		return r.storage.endSnapshotOnlyMode()
+	}
 	return nil
+}
+
+// canEndReadOnlyMode accepts a block whose statements, like LOCK TABLE, have read no row. hasTakenSnapshot misses the reads that follow
+// a routine's COMMIT, so a transaction that storage has seen as read-only must have been a block since its first query.
+func (r *Runner) canEndReadOnlyMode() bool {
+	t := &r.transaction
+	return t.savepoints == nil && (!t.hasQueried || !t.hasTakenSnapshot && t.state.isInBlock() && (t.isSnapshotOnly || !r.storage.statement.IsReadOnly))
 }
 
 // applyState derives the execution environment from current and schema.

@@ -73,6 +73,28 @@ func (t *storageTxn) unpinSnapshot() {
 	}
 }
 
+// endSnapshotOnlyMode takes the locks that a read-only block has omitted. It has read no row, so its tables are those of LOCK TABLE.
+func (t *storageTxn) endSnapshotOnlyMode() error {
+	r := t.runner
+	r.OpenRetryScope()
+	r.transaction.isSnapshotOnly, t.statement.IsReadOnly = false, false
+	t.DescribeStatement(t.statement)
+	t.unpinSnapshot()
+	t.watchSchema()
+	t.RequireLatestSnapshot()
+	var spans []keys.Span
+	for _, oid := range r.catalogReads.oids {
+		t.shareObject(oid)
+		if table := r.Session.schema.Catalog.GetTable(oid); table != nil && table.Primary != nil {
+			spans = append(spans, keys.MakeIndexSpan(table.Primary.ID))
+		}
+	}
+	if len(spans) == 0 {
+		return nil
+	}
+	return t.LockSpans(r.environment.StatementContext, spans, kv.AccessShare, false)
+}
+
 // takePinnedSnapshot gives a snapshot to a block whose first query has read only the catalog.
 func (t *storageTxn) takePinnedSnapshot() error {
 	if !t.canPinSnapshot() {
