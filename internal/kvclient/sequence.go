@@ -90,12 +90,40 @@ func (s *sequenceClient) allocateValues(ctx context.Context, clusterKey []byte, 
 			return err
 		}
 	}
-	if err := s.callSequence(ctx, clusterKey, id, advance, response); err != nil || isHome || slices.Contains(unlockedIDs, id) && !response.Details.IsSequenceStored {
+	if err := s.reuseOrAllocateValues(ctx, clusterKey, advance, response); err != nil || isHome || slices.Contains(unlockedIDs, id) && !response.Details.IsSequenceStored {
 		return err
 	}
 	// The backup reads the sequences outside home only for a logged change.
 	_, err := s.checkSequence(ctx, id, response.Details.IsSequenceStored)
+	if hasStatus(err, message.StatusSchemaChanged) {
+		s.unusedAllocation = &sequenceAllocation{sequence: advance.Sequence, requestedCount: advance.Count, details: response.Details}
+	}
 	return err
+}
+
+// sequenceAllocation is a message.AdvanceSequence with its reply.
+type sequenceAllocation struct {
+	sequence       kv.Sequence
+	requestedCount int
+	details        *message.Details
+}
+
+// reuseOrAllocateValues answers advance with s.unusedAllocation if the sequence has neither been set nor issued another value since.
+// Those values are then ordered like new ones. A merge since may have moved the sequence to home, where no check would log their change.
+func (s *sequenceClient) reuseOrAllocateValues(ctx context.Context, clusterKey []byte, advance *message.AdvanceSequence, response *message.Response) error {
+	id := advance.Sequence.ID
+	if unused := s.unusedAllocation; unused != nil && unused.sequence == advance.Sequence && unused.requestedCount == advance.Count && !s.txn.database.isHome(clusterKey) {
+		if err := s.callSequence(ctx, clusterKey, id, &message.GetSequence{ID: id}, response); err != nil {
+			return err
+		}
+		s.unusedAllocation = nil
+		lastValue := unused.details.SequenceState.LastValue + int64(unused.details.Count-1)*advance.Sequence.Increment
+		if response.Details.SequenceState.LastValue == lastValue && response.Details.SequenceVersion == unused.details.SequenceVersion {
+			response.Details = unused.details
+			return nil
+		}
+	}
+	return s.callSequence(ctx, clusterKey, id, advance, response)
 }
 
 // AdvanceSequence implements kv.Txn.
@@ -174,6 +202,9 @@ func (t *txn) GetSequence(ctx context.Context, id uint32) (kv.SequenceState, err
 		return kv.SequenceState{}, err
 	} else if private != nil {
 		return *private, nil
+	}
+	if unused := t.sequences.unusedAllocation; unused != nil && unused.sequence.ID == id {
+		t.sequences.unusedAllocation = nil // The state shows its values as issued.
 	}
 	var state kv.SequenceState
 	err = t.sequences.routeToSequence(ctx, id, func(clusterKey []byte) (err error) {

@@ -22,6 +22,8 @@ type sequenceClient struct {
 	txn *txn
 	// unfinishedSet is the request of a SetSequence that has failed, and may have had its effect. Its retry sends the same.
 	unfinishedSet *message.SetSequence
+	// unusedAllocation was made outside home, which then reported a schema change. No caller has its values, and only the same statement may take them.
+	unusedAllocation *sequenceAllocation
 	// targetIDs has the arguments of the statement's first targetCount calls of AnnounceInsert, without duplicates.
 	targetIDs   [8]uint32
 	targetCount int

@@ -149,6 +149,57 @@ func TestResentAllocationSkipsNoValue(t *testing.T) {
 	}
 }
 
+func TestSchemaChangeSkipsNoSequenceValue(t *testing.T) {
+	for name, test := range map[string]struct {
+		beforeRetry   func(t *testing.T, database kv.Database, txn kv.Txn)
+		needsNewValue bool
+	}{
+		"no other use":   {func(*testing.T, kv.Database, kv.Txn) {}, false},
+		"next statement": {func(_ *testing.T, _ kv.Database, txn kv.Txn) { txn.StartStatement() }, true},
+		"read of the state": {func(t *testing.T, _ kv.Database, txn kv.Txn) {
+			_, err := txn.GetSequence(ctx, testSequence.ID)
+			require.NoError(t, err)
+		}, true},
+		"later allocation": {func(t *testing.T, database kv.Database, _ kv.Txn) { allocateValue(t, database) }, true},
+		"same value after setval": {func(t *testing.T, database kv.Database, _ kv.Txn) {
+			require.NoError(t, beginTxn(database, false).SetSequence(ctx, testSequence, kv.SequenceState{LastValue: 2}, false))
+			require.EqualValues(t, 2, allocateValue(t, database))
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			forEachSequenceLayout(t, func(t *testing.T, _ *storagetest.Cluster, database kv.Database) {
+				require.EqualValues(t, 1, allocateValue(t, database))
+				catalog, err := database.LoadCatalog(ctx, 0)
+				require.NoError(t, err)
+				require.NoError(t, runImplicit(database, func(txn kv.Txn) error {
+					txn.MarkSchemaChanged()
+					return txn.Put(makeKey(1), []byte("value"))
+				}))
+				txn := beginTxn(database, false)
+				defer txn.Rollback()
+				txn.SetSchemaVersion(catalog.Version)
+				for range 2 {
+					_, _, err = txn.AdvanceSequence(ctx, testSequence, 1)
+					require.ErrorIs(t, err, kv.ErrSchemaChanged)
+				}
+				catalog, err = database.LoadCatalog(ctx, 0)
+				require.NoError(t, err)
+				txn.SetSchemaVersion(catalog.Version)
+				test.beforeRetry(t, database, txn)
+				expected := int64(2)
+				if test.needsNewValue {
+					expected = readLastValue(t, database) + 1
+				}
+				for offset := range int64(2) {
+					value, _, err := txn.AdvanceSequence(ctx, testSequence, 1)
+					require.NoError(t, err)
+					require.Equal(t, expected+offset, value)
+				}
+			})
+		})
+	}
+}
+
 func TestSequenceKeepsItsSize(t *testing.T) {
 	forEachSequenceLayout(t, func(t *testing.T, cluster *storagetest.Cluster, database kv.Database) {
 		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeIndexKey(keys.CatalogIndexID), []byte{1}) }))

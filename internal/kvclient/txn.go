@@ -271,7 +271,7 @@ func (t *txn) discardWrites(savepoint kv.Savepoint) {
 func (t *txn) StartStatement() {
 	t.statementStart, t.homeContact, t.hasVisibleRead = t.Savepoint(), contactNone, false
 	t.conditions.emptySpans, t.locks.lockedScans, t.locks.writeAttempt = nil, nil, writeNotTried
-	t.rows.needsPreciseWriteLocks = false
+	t.rows.needsPreciseWriteLocks, t.sequences.unusedAllocation = false, nil
 	clear(t.rows.lockedRows)
 	t.reads.startStatement()
 	t.costs.startStatement()

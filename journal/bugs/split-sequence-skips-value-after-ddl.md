@@ -1,4 +1,4 @@
-# A sequence outside the home range skips a value after unrelated DDL
+# A sequence outside the home range skipped a value after unrelated DDL
 
 **Found by** an independent tester (a model). 063643c6 has the bug too.
 
@@ -9,6 +9,8 @@
 **Attempt, undone.** 05082da2 kept that allocation for the restarted statement. That statement could first read the sequence's state, so `SELECT last_value, nextval(...)` returned one value twice
 (test/bugs/transactions/nextval_returns_observed_last_value_after_ddl, from another tester, a model).
 
-**Open.** The gap harms less than that result. What remains to try is to discard the kept allocation at any read of the state.
+**Fix.** The restarted statement takes the kept allocation if the sequence has neither been set nor issued another value since. A read of the state, or the next statement, discards it.
 
-**Test.** The expected failure test/bugs/transactions/split_sequence_skips_value_after_unrelated_ddl.
+**Cost.** None without a schema change. After such a read, or if another session takes a value during the restart, the kept one is still skipped, as in other restarts.
+
+**Tests.** `TestSchemaChangeSkipsNoSequenceValue`, and split_sequence_skips_value_after_unrelated_ddl and nextval_returns_observed_last_value_after_ddl in test/bugs/transactions.
