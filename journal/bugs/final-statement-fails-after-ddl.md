@@ -38,3 +38,5 @@ The error is explicit, and the routine's earlier commits stay.
 
 An independent tester (a model) found that a caught error outside class 23 now makes unrelated DDL wait for the routine's transaction, because it locks the whole catalog. That stays in place of the earlier `40001`.
 The expected failure is test/bugs/clients/caught_error_of_committing_routine_blocks_unrelated_ddl.
+An exemption of class 22 was considered and not implemented. Planning can raise such an error from the catalog, as for an unknown label of an enum, before it has registered any object.
+The routine could then commit after DDL that removes the error. A fix must first make each failed planning depend on the whole catalog.

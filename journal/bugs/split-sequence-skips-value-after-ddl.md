@@ -11,6 +11,11 @@
 
 **Fix.** The restarted statement takes the kept allocation if the sequence has neither been set nor issued another value since. A read of the state, or the next statement, discards it.
 
-**Cost.** None without a schema change. After such a read, or if another session takes a value during the restart, the kept one is still skipped, as in other restarts.
+**Cost.** None without a schema change. If another session takes a value during the restart, the kept one is still skipped, as in other restarts.
 
 **Tests.** `TestSchemaChangeSkipsNoSequenceValue`, and split_sequence_skips_value_after_unrelated_ddl and nextval_returns_observed_last_value_after_ddl in test/bugs/transactions.
+
+## Open
+
+A statement that reads the state before its `nextval` still skips a value, because reusing it would repeat the undone attempt's wrong result.
+The expected failure is test/bugs/transactions/state_read_skips_sequence_value_after_ddl.
