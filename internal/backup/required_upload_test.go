@@ -1,9 +1,14 @@
 package backup
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kvclient"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 func (d *testDatabase) commitWithRequiredUpload() (isUploaded bool) {
@@ -46,4 +51,35 @@ func TestRequiredUploadOutlastsTheSuspicionOfAStall(t *testing.T) {
 	database.commitRows(makeRows(8, 1, 1, "before the pause"))
 	database.config.Store.bucket.(*directoryBucket).recordStall()
 	require.True(t, database.commitWithRequiredUpload())
+}
+
+// cancelableSender fails each request whose context has ended.
+type cancelableSender struct{ kv.Sender }
+
+func (s cancelableSender) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	if ctx.Err() != nil {
+		return nil, context.Cause(ctx)
+	}
+	return s.Sender.Send(ctx, clusterKey, request)
+}
+
+func TestCancellationConfirmsNoRequiredUpload(t *testing.T) {
+	t.Parallel()
+	database := newMeasuredDatabase(t)
+	database.flushChanges()
+	version := database.commitRows(makeRows(8, 0, 1, "revoked")).version
+	opened, _, _, err := database.NewClient(kvclient.Config{Sender: cancelableSender{database.Cluster}}).OpenDatabase(t.Context(), database.name, 0)
+	require.NoError(t, err)
+	waitAfterCancellation := func(cause error, isRequired bool) error {
+		ctx, cancel := context.WithCancelCause(t.Context())
+		cancel(cause)
+		return opened.WaitForUpload(ctx, kv.PendingUpload{Version: version, IsRequired: isRequired})
+	}
+	cancelRequest := sqlstate.Errorf(sqlstate.QueryCanceled, "canceled")
+	require.NoError(t, waitAfterCancellation(cancelRequest, false))
+	require.NoError(t, waitAfterCancellation(kv.ErrStatementTimeout, false))
+	require.True(t, sqlstate.HasCode(waitAfterCancellation(cancelRequest, true), sqlstate.StatementCompletionUnknown))
+	require.False(t, database.isUploaded(version))
+	require.NoError(t, waitAfterCancellation(kv.ErrStatementTimeout, true))
+	require.True(t, database.isUploaded(version))
 }

@@ -63,7 +63,7 @@ type Database interface {
 	FenceForwardedCommit(ctx context.Context, id ForwardedCommitID) (reply []byte, isCommitted bool, err error)
 	// WaitForUpload returns once the backup has upload or is failing, or ctx ends. The commit has succeeded, so the only error
 	// is SQLSTATE 40003, if ctx ends with 57P01: the client has not asked for an early acknowledgment then. With PendingUpload.IsRequired,
-	// that also follows a failure to ask home.
+	// that also follows any other cancellation but ErrStatementTimeout, and a failure to ask home.
 	WaitForUpload(ctx context.Context, upload PendingUpload) error
 	// GetUsage returns the database's current usage.
 	GetUsage(ctx context.Context) (Usage, error)

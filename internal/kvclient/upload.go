@@ -16,11 +16,15 @@ func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) e
 		return nil
 	}
 	err := d.call(ctx, d.prefix, &message.Request{Body: new(message.AwaitBackup(upload))}, new(message.Response), nil)
-	if cause := context.Cause(ctx); err != nil && sqlstate.HasCode(cause, sqlstate.AdminShutdown) {
+	cause := context.Cause(ctx)
+	if err != nil && upload.IsRequired && errors.Is(cause, kv.ErrStatementTimeout) {
+		// As in PostgreSQL, the timeout does not cover a commit's wait for its durability. Home bounds the wait.
+		return d.WaitForUpload(context.WithoutCancel(ctx), upload)
+	} else if err != nil && cause != nil && (upload.IsRequired || sqlstate.HasCode(cause, sqlstate.AdminShutdown)) {
 		failure := sqlstate.Convert(newUnknownOutcomeError(cause))
 		failure.Severity = sqlstate.Convert(cause).Severity
 		return failure
-	} else if _, isAnswer := errors.AsType[message.Status](err); upload.IsRequired && err != nil && cause == nil && !isAnswer {
+	} else if _, isAnswer := errors.AsType[message.Status](err); upload.IsRequired && err != nil && !isAnswer {
 		// If home is unreachable, a forced recovery may follow, and lose the commit.
 		return newUnknownOutcomeError(err)
 	}

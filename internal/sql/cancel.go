@@ -12,13 +12,11 @@ import (
 	"sync"
 	"time"
 
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
-var (
-	errCanceled         = sqlstate.Errorf(sqlstate.QueryCanceled, "canceling statement due to user request")
-	errStatementTimeout = sqlstate.Errorf(sqlstate.QueryCanceled, "canceling statement due to statement timeout")
-)
+var errCanceled = sqlstate.Errorf(sqlstate.QueryCanceled, "canceling statement due to user request")
 
 // CancelKey authorizes the cancellation of a session's statements.
 type CancelKey struct {
@@ -154,7 +152,7 @@ func (s *Session) startContext() {
 func (s *Session) startStatementTimer() {
 	if timeout := s.runner.Session.GetSettings().StatementTimeout; timeout > 0 && s.cancellation.timer == nil {
 		cancel := s.cancellation.cancel
-		s.cancellation.timer = time.AfterFunc(timeout, func() { cancel(errStatementTimeout) })
+		s.cancellation.timer = time.AfterFunc(timeout, func() { cancel(kv.ErrStatementTimeout) })
 		s.cancellation.deadline = time.Now().Add(timeout)
 	}
 }
@@ -197,7 +195,7 @@ func (s *Session) stopStatementTimer() {
 	c := &s.cancellation
 	if c.timer != nil && !c.timer.Stop() {
 		// The timer's function may not have run yet, and must not affect the next statement.
-		c.cancel(errStatementTimeout)
+		c.cancel(kv.ErrStatementTimeout)
 		s.startContext()
 	}
 	c.timer = nil

@@ -25,7 +25,7 @@ It revokes nothing, so it does not wait. Nor do the end of a protection and a fi
 **Fix.** A schema change compares each changed object with its committed state (`Catalog.MayReduceAccess`). That covers roles, memberships, owners, privileges, row security, policies and the security options of views, whichever statement changes them.
 Such a commit, and one that sets an existing role's password, waits for its upload through `AwaitBackup`, with a new field of cluster version 6. If home does not answer that, the client gets `40003`.
 
-**Limit.** An unreachable store stops no commit, and a revocation is no exception. So the wait ends with success where every other wait for the backup does: if the backup is failing, and at a cancellation (test/bugs/backup/revocation_with_timeout_precedes_upload).
+**Limit.** An unreachable store stops no commit, and a revocation is no exception. So the wait ends with success if the backup is failing (the expected failure test/bugs/backup/revocation_during_outage_precedes_upload).
 A new body of a function or a view does not wait, even if it checks access. Nor do `DROP VIEW` and a function's `SECURITY INVOKER`.
 
 **Cost.** One upload for each such transaction. The median `REVOKE` took 33 to 51 ms with a local MinIO, and 0.6 s with 60 ms for each request, against 2 to 6 ms for a `GRANT`.
@@ -51,3 +51,16 @@ A pause during the wait still used up those 2 s. So the uploader now has a heart
 Any commit that waits for the backup can wait those 2 s longer. A request to the store that times out in a pause, after 10 s or more, still counts as its failure.
 
 **Tests.** `TestOnlyReductionsOfAccessWaitForTheBackup`, `TestPauseOfTheProcessIsNoStallOfTheStore`, internal/backup/required_upload_test.go, and in test/bugs/backup, node_pause_ends_wait_of_revocation, repeated_role_setting_precedes_upload, revocation_after_node_pause_precedes_upload, repeated_revocation_precedes_upload and revocation_after_recovery_precedes_upload.
+
+## An interrupted wait
+
+**How it showed.** `statement_timeout` ended the wait of a `REVOKE` with success, and `backup restore` undid it. A cancel request took the same path.
+
+**Fix.** The wait continues after `statement_timeout`, which does not cover a commit in PostgreSQL either. Every other cancellation ends it with `40003`; a repetition then waits for the upload.
+
+**Rejected.** `40003` at the timeout too would fail a migration with a short timeout whenever the store is slow. So would `40003` for a failing store, throughout an outage.
+
+**Cost.** Such a commit can exceed `statement_timeout` by its upload, up to 2 minutes. After the timeout, no cancellation or termination ends that wait.
+With a timeout of 0.5 s, a `REVOKE` took 5.0 s when the store fell silent, and got `40003` after 11 s when its storage node stopped.
+
+**Tests.** `TestCancellationConfirmsNoRequiredUpload`, test/bugs/backup/revocation_with_timeout_precedes_upload.

@@ -1,6 +1,7 @@
 """A `REVOKE` whose `statement_timeout` ends its wait for the upload is acknowledged, and `backup restore` undoes it.
 
-docs/roles.md states this limit. Each upload takes 3 s, and the cluster is lost directly after the acknowledgment.
+Promise (docs/roles.md): a commit that reduces access is acknowledged once the backup has it.
+Each upload takes 3 s, and the cluster is lost directly after the acknowledgment.
 
 CONTROL=1 sets no `statement_timeout`.
 """
