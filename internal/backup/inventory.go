@@ -84,7 +84,7 @@ func decodeInventory(slice *manifest.Slice) (*inventory, error) {
 			decoded.addPendingChange(database, record)
 			decoded.addCheckpoint(database, record)
 		case message.ManifestDeletion:
-			decoded.deletions = append(decoded.deletions, tombstone{database: database, writeTime: time.UnixMicro(record.DeletionTime)})
+			decoded.deletions = append(decoded.deletions, tombstone{database: database, writeTime: time.UnixMicro(record.DeletionTime), isInManifest: true})
 		case message.ManifestRemoval:
 			markObjects(isRemoved)
 		case message.ManifestDamage:

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -88,6 +89,53 @@ func TestDeletionWithALateClockCoversALostDatabase(t *testing.T) {
 	}
 }
 
+func TestDeletionWithALateClockFollowsAnUnrecordedRecovery(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct {
+		version              clusterconfig.Version
+		expectedFailureCount int
+	}{"finalized": {clusterconfig.TombstoneRecoveryVersion, 1}, "not finalized": {clusterconfig.TombstoneRecoveryVersion - 1, 0}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f, live := newSettingFixture(t)
+			var lost pastState
+			f.loseWrites(func() { lost = f.createDatabase("lost").commitRows(makeRows(8, 0, 1, "lost")) })
+			f.waitUntilUploaded()
+			recovery := clusterconfig.RecoveryState{Version: lost.version + kv.Version(time.Hour.Microseconds())}
+			f.source.Cache.Merge(clusterconfig.MakeInitialSettings(testCase.version).Merge(recovery.MakeSettings()))
+			// For the live database, the tombstone is that of an imported predecessor.
+			for _, deletedName := range []string{"lost", live.name} {
+				key := databaseKey{name: deletedName, id: recovery.Version + 1}
+				require.NoError(t, f.config.writeTombstone(t.Context(), key, f.GetWallTime().Add(-time.Hour).UnixMicro()))
+			}
+			report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, 2-testCase.expectedFailureCount, report.RestoredCount)
+			require.Len(t, report.Failures, testCase.expectedFailureCount)
+			require.NotContains(t, report.Failures, live.name)
+		})
+	}
+}
+
+func TestDeletionWithALateClockFollowsAnAbandonedStore(t *testing.T) {
+	t.Parallel()
+	f, database := newSettingFixture(t)
+	database.commitRows(makeRows(8, 0, 1, "row"))
+	f.waitUntilUploaded()
+	f.stopUploader()
+	require.NoError(t, f.setStore(t.TempDir(), ChangeByAbandoning))
+	f.runSteps(1)
+	f.restartNode()
+	database.flushChanges()
+	f.waitUntilUploaded()
+	f.timeOffset.Add(-int64(time.Hour))
+	require.NoError(t, f.deleteDatabase(database.name))
+	report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+	require.NoError(t, err)
+	require.Empty(t, report.Failures)
+	require.Zero(t, report.RestoredCount)
+}
+
 func TestDeletionWithoutAStoreOwesATombstoneAfterARecovery(t *testing.T) {
 	t.Parallel()
 	cluster := storagetest.NewCluster(t)
@@ -163,7 +211,7 @@ func TestTombstoneKeepsItsTimeInEveryLaterStore(t *testing.T) {
 	t.Parallel()
 	f := newFixture(t, fastInterval)
 	listTimes := func() map[string]int64 {
-		times, err := f.config.Store.listDeletionTimes(t.Context(), "")
+		times, _, err := f.config.Store.listDeletionTimes(t.Context(), "")
 		require.NoError(t, err)
 		return times
 	}

@@ -3,8 +3,10 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -36,6 +38,22 @@ func (s *Store) ListRangeRecoveries(ctx context.Context) (recoveries []RangeReco
 		return true
 	})
 	return recoveries, err
+}
+
+// findUnrecordedRecovery returns the version of the cluster's last forced recovery if that ran without this store, or else zero.
+func (s *Store) findUnrecordedRecovery(ctx context.Context) (kv.Version, error) {
+	if s.cluster == nil || !s.cluster.source.Cache.IsActive(clusterconfig.TombstoneRecoveryVersion) {
+		return 0, nil
+	}
+	version := clusterconfig.RecoveryKey.Get(s.cluster.source.Cache.GetSettings()).Version
+	if version == 0 {
+		return 0, nil
+	}
+	recoveries, err := s.ListRangeRecoveries(ctx)
+	if err != nil || slices.ContainsFunc(recoveries, func(recovery RangeRecovery) bool { return recovery.Version == version }) {
+		return 0, err
+	}
+	return version, nil
 }
 
 // checkNoLostCommits returns kv.ErrHistoryGap if a forced recovery may have lost commits before target, which lies between the

@@ -171,7 +171,7 @@ func (r *Reader) writeTombstones(ctx context.Context, name string, deletionTimes
 	for id, deletionTime := range deletionTimes {
 		database, deletionTime := databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime())
 		if err == nil {
-			err = r.config.Store.writeTombstone(ctx, database, deletionTime)
+			err = r.config.writeTombstone(ctx, database, deletionTime)
 		}
 		if err == nil {
 			timeout.Reset(probeTimeout)

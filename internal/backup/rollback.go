@@ -130,10 +130,11 @@ func (f *rollbackFinder) listRollbacks() []rollback {
 	return f.recorded
 }
 
-// getLastRestartTime returns a time at which the database existed although an earlier deletion may be recorded, or zero.
-func (f *rollbackFinder) getLastRestartTime() int64 {
+// getLastRestartTime returns a time at which the database existed although deletion may be earlier, or zero.
+func (f *rollbackFinder) getLastRestartTime(deletion tombstone) int64 {
 	lastTime := f.lastStartTime
-	if f.storeChange.isOutlived() {
+	// The cluster has written a record of the manifest after the change of the store, which therefore has not discarded that deletion.
+	if f.storeChange.isOutlived() && !deletion.isInManifest {
 		lastTime = max(lastTime, f.storeChange.identityTime)
 	}
 	for _, outlived := range f.recorded {

@@ -29,6 +29,8 @@ const (
 	deletedNameMargin = 10 * time.Second
 	// versionClockMargin is how far a cluster's versions may have advanced beyond the wall time since a forced recovery.
 	versionClockMargin = time.Hour
+	// recoverySuffixPrefix precedes tombstone.recoveryVersion in the name of an object.
+	recoverySuffixPrefix = ".recovery-"
 )
 
 // tombstone records that a cluster has deleted a database. An ID of zero means that it had no database of that name.
@@ -36,6 +38,10 @@ type tombstone struct {
 	database  databaseKey
 	clusterID string
 	writeTime time.Time
+	// recoveryVersion is that of an earlier forced recovery for which the store has no RangeRecovery, or zero.
+	recoveryVersion kv.Version
+	// isInManifest is set for a record in a log of the store's current identity.
+	isInManifest bool
 }
 
 // followsLostDatabase reports whether t may have deleted the name after its cluster had lost database in a forced recovery or a rollback.
@@ -50,7 +56,10 @@ func (t tombstone) followsLostDatabase(database *storedDatabase) bool {
 // followsRecoveryOf reports whether the ID of t, taken as a version, follows a forced recovery that may have lost database. It ignores
 // writeTime. The ID of an earlier imported database can be among the versions since then too, so it justifies only verdictContested.
 func (t tombstone) followsRecoveryOf(database *storedDatabase) bool {
-	return t.database.id != database.key.id && slices.ContainsFunc(database.recoveries, func(recovery RangeRecovery) bool {
+	if t.database.id == database.key.id {
+		return false
+	}
+	return database.lastVersion < min(t.recoveryVersion, t.database.id) || slices.ContainsFunc(database.recoveries, func(recovery RangeRecovery) bool {
 		maxVersion := recovery.Version + kv.Version(max(0, time.Now().Add(versionClockMargin).UnixMicro()-recovery.Time))
 		mayBeLost := database.lastVersion < recovery.Version && recovery.CompleteUntil < database.lastTime
 		return mayBeLost && recovery.Version <= t.database.id && t.database.id <= maxVersion
@@ -66,11 +75,11 @@ func (c *Config) uploadTombstone(ctx context.Context, database databaseKey) (del
 	if deletionTime, err = c.Client.OpenChangeLog(database.name).LoadDeletionTime(ctx, database.id); err != nil {
 		return 0, err
 	} else if deletionTime != 0 {
-		return deletionTime, c.Store.writeTombstone(ctx, database, deletionTime)
+		return deletionTime, c.writeTombstone(ctx, database, deletionTime)
 	}
 	// The current time is a safe upper bound, but would cover a later database of the name until that changes.
 	deletionTime = c.getTime()
-	if err := c.Store.writeTombstone(ctx, database, deletionTime); err != nil {
+	if err := c.writeTombstone(ctx, database, deletionTime); err != nil {
 		return 0, err
 	}
 	return deletionTime, c.logChangeIfLive(ctx, database.name)
@@ -86,6 +95,21 @@ func (c *Config) logChangeIfLive(ctx context.Context, name string) error {
 		return nil
 	}
 	return err
+}
+
+// writeTombstone first records tombstone.recoveryVersion, unless the name has a database again, which supersedes every lost one.
+func (c *Config) writeTombstone(ctx context.Context, database databaseKey, deletionTime int64) error {
+	version, err := c.Store.findUnrecordedRecovery(ctx)
+	if err == nil && version != 0 && database.id != 0 {
+		if _, err = c.Client.GetDatabase(ctx, database.name); errors.Is(err, kv.ErrDatabaseNotFound) {
+			name := strings.TrimPrefix(c.Store.makeTombstoneKey(database), tombstonePrefix)
+			err = c.Store.writeMarker(ctx, fmt.Sprintf("%s%s%s%d", deletionTimePrefix, name, recoverySuffixPrefix, version))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return c.Store.writeTombstone(ctx, database, deletionTime)
 }
 
 // writeTombstone first puts deletionTime in the name of another object, because a copy of the store has new modification times.
@@ -107,15 +131,17 @@ func (s *Store) writeTombstone(ctx context.Context, database databaseKey, deleti
 	return s.writeMarker(ctx, key)
 }
 
-// listDeletionTimes returns the time of the last attempt to write each tombstone with namePrefix, by its key without tombstonePrefix.
-func (s *Store) listDeletionTimes(ctx context.Context, namePrefix string) (map[string]int64, error) {
-	times := map[string]int64{}
-	return times, s.visitNames(ctx, deletionTimePrefix+namePrefix, func(listed listedKey) bool {
-		name := namePrefix + listed.name
-		suffix := path.Ext(name)
+// listDeletionTimes returns the time of the last attempt to write each tombstone with namePrefix, and its recoveryVersion, by its key
+// without tombstonePrefix.
+func (s *Store) listDeletionTimes(ctx context.Context, namePrefix string) (map[string]int64, map[string]kv.Version, error) {
+	times, recoveryVersions := map[string]int64{}, map[string]kv.Version{}
+	return times, recoveryVersions, s.visitNames(ctx, deletionTimePrefix+namePrefix, func(listed listedKey) bool {
+		suffix := path.Ext(namePrefix + listed.name)
+		name := strings.TrimSuffix(namePrefix+listed.name, suffix)
 		if deletionTime, err := strconv.ParseInt(strings.TrimPrefix(suffix, "."), 10, 64); err == nil {
-			name = strings.TrimSuffix(name, suffix)
 			times[name] = max(times[name], deletionTime)
+		} else if version, err := strconv.ParseInt(strings.TrimPrefix(suffix, recoverySuffixPrefix), 10, 64); err == nil {
+			recoveryVersions[name] = max(recoveryVersions[name], kv.Version(version))
 		}
 		return true
 	})
@@ -174,7 +200,7 @@ func (s *Store) isDeletionDiscarded(ctx context.Context, key string, findLastUpl
 		return false, err
 	}
 	name := strings.TrimPrefix(key, tombstonePrefix)
-	deletionTimes, err := s.listDeletionTimes(ctx, name)
+	deletionTimes, _, err := s.listDeletionTimes(ctx, name)
 	if err != nil || deletionTimes[name] == 0 {
 		return false, err
 	}
@@ -205,7 +231,7 @@ func (s *Store) RequireIdentity(ctx context.Context, storeIDs []uint64) error {
 
 // visitTombstones visits those of every cluster for the names with namePrefix.
 func (s *Store) visitTombstones(ctx context.Context, namePrefix string, visit func(tombstone)) error {
-	deletionTimes, err := s.listDeletionTimes(ctx, namePrefix)
+	deletionTimes, recoveryVersions, err := s.listDeletionTimes(ctx, namePrefix)
 	if err != nil {
 		return err
 	}
@@ -216,7 +242,8 @@ func (s *Store) visitTombstones(ctx context.Context, namePrefix string, visit fu
 		}
 		parts := append(strings.SplitN(namePrefix+listed.name, ".", 3), unknownClusterID)
 		if id, err := strconv.ParseUint(parts[1], 10, 64); err == nil {
-			visit(tombstone{database: databaseKey{name: parts[0], id: kv.Version(id)}, clusterID: parts[2], writeTime: listed.writeTime})
+			database := databaseKey{name: parts[0], id: kv.Version(id)}
+			visit(tombstone{database: database, clusterID: parts[2], writeTime: listed.writeTime, recoveryVersion: recoveryVersions[namePrefix+listed.name]})
 		}
 		return true
 	})
@@ -286,7 +313,7 @@ func (r ClusterRestore) judgeTombstone(found tombstone, database *storedDatabase
 	case found.clusterID == r.Source.clusterID && !isIgnored && (found.followsLostDatabase(database) || found.followsRecoveryOf(database)):
 	case !isOfName && found.database.id != database.key.id, isOfName && (!isDerived || found.clusterID == r.Source.clusterID):
 		return verdictUnaffected
-	case database.finder.getLastRestartTime() > found.writeTime.UnixMicro() && slices.Contains([]string{r.Source.clusterID, unknownClusterID}, found.clusterID):
+	case database.finder.getLastRestartTime(found) > found.writeTime.UnixMicro() && slices.Contains([]string{r.Source.clusterID, unknownClusterID}, found.clusterID):
 		// A rollback has undone the deletion.
 		if isIgnored {
 			return verdictUnaffected

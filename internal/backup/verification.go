@@ -152,7 +152,7 @@ func (g *databaseGroup) listNeededExtents(windowStart int64) (map[databaseKey][]
 
 // isDeleted reports whether the manifest has a deletion of d that no rollback has undone.
 func (d *storedDatabase) isDeleted() bool {
-	return slices.ContainsFunc(d.deletions, func(found tombstone) bool { return found.writeTime.UnixMicro() >= d.finder.getLastRestartTime() })
+	return slices.ContainsFunc(d.deletions, func(found tombstone) bool { return found.writeTime.UnixMicro() >= d.finder.getLastRestartTime(found) })
 }
 
 // checkObjects reads those of extents that v.damages lacks.

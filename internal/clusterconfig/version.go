@@ -42,6 +42,8 @@ const (
 	SuccessorVersion Version = 6
 	// StorageReservationVersion adds message.SizeLimitReserved and message.LockOwner.ReservedSize.
 	StorageReservationVersion Version = 6
+	// TombstoneRecoveryVersion adds the forced recovery that precedes a tombstone to a backup store that has no record of it.
+	TombstoneRecoveryVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -24,11 +24,21 @@
 
 **Rejected.** No upper bound for the ID: `TestDeletedNameCoversADatabaseThatARecoveryHasLost` showed that needless question for every imported ID above the recovery's version.
 
-**Limits.** From reading the code: the tombstone's time still decides after a rollback, or after a recovery without a store. The upper bound assumes that the clock of the restore is less than an hour behind that of the recovery.
+**Limits.** From reading the code: the tombstone's time still decides after a rollback. The upper bound assumes that the clock of the restore is less than an hour behind that of the recovery.
 
 **Tests.** `TestDeletionWithALateClockCoversALostDatabase`, test/bugs/backup/late_clock_at_deletion_revives_lost_database.
 
-## Open
+## With both
 
-An independent tester (a model) showed the limit of a recovery without a store: with a clock 2 minutes late at the `DELETE`, `backup restore` creates the lost database and exits with 0. The store has no record of that recovery,
-so only the wall time decides. No fix has been tried. The expected failure is test/bugs/backup/late_clock_after_recovery_without_store_revives_database.
+**How it showed.** After a recovery without a store, and with a clock 2 minutes late at the `DELETE`, `backup restore` created the lost database and exited with 0.
+
+**Cause.** The store had no record of that recovery, so only the wall time decided.
+
+**Fix.** If the store lacks the record of the cluster's last recovery, and the name has no database, a tombstone follows an object with that recovery's version. It then counts for each database of the name
+whose last version is below both that version and its ID. No clock takes part. This needs cluster version 6.
+
+**Cost.** In a cluster that has had a recovery, each tombstone takes one more listing, and one more object if the record is missing. A restore can ask needlessly for a lost database whose imported predecessor gets its tombstone again.
+
+**Limit,** as read in the code. The time decides before the finalization, and if the writer's settings do not have the recovery yet.
+
+**Tests.** `TestDeletionWithALateClockFollowsAnUnrecordedRecovery`, test/bugs/backup/late_clock_after_recovery_without_store_revives_database.

@@ -10,6 +10,9 @@
 and a restore omitted the live database with exit status 0 (test/bugs/backup/fast_clock_at_image_hides_live_database).
 After a rollback, such a tombstone also made `range recover` delete a live database (test/bugs/backup/fast_clock_at_image_deletes_database_after_rollback).
 
-**Open.** The error is explicit, and the database stays deleted. The store cannot tell the two cases apart by wall time.
+**Fix.** A restore reads only the manifest logs of the store's current identity. A deletion in those was therefore in effect after the change of the store, so its time is no longer compared with that of the identity.
+The verdict is the one that a correct clock gives. No format and no tombstone's time changes.
 
-**Test.** The expected failure test/bugs/backup/late_clock_after_abandoned_store_doubts_deletion.
+**Limit,** as read in the code. The times still decide, with an explicit error, after a recorded rollback or a restart of the chain, and if the cluster is lost between the tombstone and its record in the manifest.
+
+**Tests.** `TestDeletionWithALateClockFollowsAnAbandonedStore`, test/bugs/backup/late_clock_after_abandoned_store_doubts_deletion.

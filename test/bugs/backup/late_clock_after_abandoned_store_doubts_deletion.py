@@ -3,7 +3,7 @@
 The report doubts the cluster's own acknowledged deletion, and suggests --ignore-deletions-in with that cluster's ID. No rollback or recovery has run.
 
 Promise: docs/guarantees.md: no promise assumes synchronized clocks, and a restore of the fleet omits a deleted database.
-Cause, as read in the code: judgeTombstone in internal/backup/tombstones.go compares the tombstone's wall time with getLastRestartTime, which
+Cause, as read in the code: judgeTombstone in internal/backup/tombstones.go compared the tombstone's wall time with getLastRestartTime, which
 can be the creation time of the store's identity, without a margin.
 The script offsets the storage nodes' CLOCK_REALTIME. CONTROL=1 leaves their clocks right.
 """

@@ -5,7 +5,7 @@ The node has its store again at the `DELETE`, whose 404 confirms the tombstone.
 Promise (docs/backup.md, Deleted databases): after `range recover`, every `DELETE` of a missing name writes a tombstone, which covers a database whose
 creation was lost. docs/guarantees.md: no promise assumes synchronized clocks.
 
-Cause: tombstone.followsRecoveryOf in internal/backup/tombstones.go needs the store's record of the recovery, so only the wall time decides.
+Cause: tombstone.followsRecoveryOf in internal/backup/tombstones.go needed the store's record of the recovery, so only the wall time decided.
 CONTROL=1 leaves the clock right.
 """
 import os
