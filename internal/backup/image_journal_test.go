@@ -73,14 +73,19 @@ func (c *interruptedClone) failUpload(segmentCount int, injectFault func(cancel 
 		if segmentCount--; segmentCount >= 0 {
 			c.commitSegment()
 		} else if segmentCount == -1 {
-			assert.Eventually(c.t, func() bool {
-				parts := c.listJournalParts()
-				return len(parts) > 0 && parts[len(parts)-1].to > c.states[len(c.states)-1].version
-			}, testTimeout, time.Millisecond)
+			c.waitForJournal()
 			injectFault(cancel)
 		}
 	}}})
 	require.Error(c.t, NewUploader(config, idleInterval).UploadDatabase(ctx, c.name))
+}
+
+// waitForJournal waits until the store's journal has the last commit.
+func (c *interruptedClone) waitForJournal() {
+	assert.Eventually(c.t, func() bool {
+		parts := c.listJournalParts()
+		return len(parts) > 0 && parts[len(parts)-1].to > c.states[len(c.states)-1].version
+	}, testTimeout, time.Millisecond)
 }
 
 func (c *interruptedClone) makeJournalPrefix() string {

@@ -53,12 +53,13 @@ func (e *export) writeGapImage(ctx context.Context, extent message.Extent) error
 func (e *export) writeExactImage(ctx context.Context, image *extentWriter, version kv.Version) error {
 	exact := e.newExactImage(ctx, image)
 	defer exact.stop()
-	extent := image.entry.Extent
+	extent, endTime, isFinished := image.entry.Extent, e.config.GetWallTime().Add(segmentDuration), false
 	resumeKey, err := e.writeSegment(ctx, exact.segments, nil, version, nil, segmentDuration)
-	if err != nil {
+	if err == nil && resumeKey == nil {
+		isFinished, err = exact.segments.finishImage(endTime)
+	}
+	if err != nil || isFinished {
 		return err
-	} else if resumeKey == nil {
-		return image.finish(ctx)
 	} else if err := exact.startChanges(); err != nil {
 		return err
 	}
@@ -119,7 +120,8 @@ func (x *exactImage) extendChanges(change *message.Change) error {
 	return nil
 }
 
-// writeRemainingSegments finishes the image from resumeKey on. x.preserved is complete for version, and no change lies between that and after.
+// writeRemainingSegments finishes the image from resumeKey on, which is nil if every row is written. It spools changes until the store has the image.
+// x.preserved is complete for version, and no change lies between that and after.
 func (x *exactImage) writeRemainingSegments(ctx context.Context, resumeKey []byte, version, after kv.Version) (err error) {
 	e, preserved, duration := x.export, x.preserved, segmentDuration
 	if x.journal != nil {
@@ -132,9 +134,9 @@ func (x *exactImage) writeRemainingSegments(ctx context.Context, resumeKey []byt
 		}
 		return x.journal.records.addChange(ctx, change)
 	}
-	for isRead := false; err == nil && !isRead; {
+	for isFinished := false; err == nil && !isFinished; {
 		preserved.version, preserved.remaining.Start = version, resumeKey
-		if isRead = resumeKey == nil; isRead {
+		if resumeKey == nil {
 			preserved.remaining.Start = preserved.remaining.End
 		}
 		if version, err = e.spoolChanges(ctx, x.changes, after); err == nil {
@@ -143,15 +145,27 @@ func (x *exactImage) writeRemainingSegments(ctx context.Context, resumeKey []byt
 		if err == nil && x.journal != nil {
 			err = x.journal.endSegment(ctx, &x.changes.entry)
 		}
-		if err == nil && !isRead {
+		if err == nil && resumeKey != nil {
 			resumeKey, err = e.writeSegment(ctx, x.segments, resumeKey, version, preserved, duration)
+		} else if err == nil {
+			isFinished, err = x.segments.finishImage(e.config.GetWallTime().Add(duration))
 		}
 	}
 	if err != nil {
 		return err
 	}
+	x.recordImage(ctx)
 	x.changes.entry.header, e.advance.ResolvedVersion = message.AppendHeader(nil, e.page.Header), version
-	return e.finishWithSpool(ctx, x.segments.image, x.changes, x.spool)
+	return e.finishWithSpool(x.segments.ctx, x.segments.image, x.changes, x.spool)
+}
+
+// recordImage makes a finished image restorable while its changes are uploaded. The record of those repeats it, so a failure is not fatal.
+func (x *exactImage) recordImage(ctx context.Context) {
+	if x.segments.image.archive == nil {
+		return
+	} else if err := x.export.config.recordExports(ctx, exportedJob{export: x.export}); err != nil {
+		x.export.config.Logger.Warn("cannot record a base image before its changes", "database", x.export.database.name, "error", err)
+	}
 }
 
 // skipUnchangedVersions returns the version before the first change above version. The log of the skipped ones may have expired.
@@ -233,6 +247,13 @@ func (e *export) continueLongImage(ctx context.Context, segments *segmentWriter,
 		return err
 	}
 	e.advance.ResolvedVersion = version
+	if err := errors.Join(changes.endBlock(ctx), image.endBlock(ctx)); err != nil {
+		return err
+	}
+	changes.archive = image.archive
+	if image.archive != nil {
+		image.archive.addEntry(&image.entry)
+	}
 	return e.finishWithSpool(ctx, image, changes, spool)
 }
 
@@ -256,16 +277,15 @@ func createSpoolFile() (*os.File, error) {
 	return spool, nil
 }
 
-// finishWithSpool finishes image and changes in one archive.
+// finishWithSpool finishes changes in changes.archive, or else in a new archive. That also gets image, unless it has one.
 func (e *export) finishWithSpool(ctx context.Context, image, changes *extentWriter, spool *os.File) error {
 	defer changes.abort()
-	if err := errors.Join(changes.endBlock(ctx), image.endBlock(ctx)); err != nil {
-		return err
+	err := changes.endBlock(ctx)
+	changes.base, changes.spool, changes.databaseSize = image, nil, changes.entry.Size
+	if err == nil && changes.archive == nil {
+		err = changes.startArchive(ctx)
 	}
-	changes.base, changes.archive, changes.spool = image, image.archive, nil
-	if image.archive != nil {
-		image.archive.addEntry(&image.entry)
-	} else if err := changes.startArchive(ctx); err != nil {
+	if err != nil {
 		return err
 	}
 	if _, err := io.Copy(changes.archive, io.NewSectionReader(spool, 0, changes.entry.Size)); err != nil {

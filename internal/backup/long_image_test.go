@@ -4,12 +4,17 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/backup/manifest"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -255,4 +260,117 @@ func TestUploadMayTakeHalfOfTheWindow(t *testing.T) {
 	}))
 	f.createDatabase("app").flushChanges()
 	require.Greater(t, <-remainingTimes, DefaultWindow/3)
+}
+
+// bufferingBucket accepts every write at once, as the buffer of an S3 upload does. The commit of the first archive waits for mayCommit.
+type bufferingBucket struct {
+	bucket
+	hasArchive, isBlocked atomic.Bool
+	mayCommit             chan struct{}
+	// onLaterArchive runs before each other archive starts.
+	onLaterArchive func()
+}
+
+type bufferingUpload struct {
+	upload
+	ctx    context.Context
+	bucket *bufferingBucket
+}
+
+func (b *bufferingBucket) startUpload(ctx context.Context, key string) (upload, error) {
+	if !strings.Contains(key, "/archives/") {
+		return b.bucket.startUpload(ctx, key)
+	} else if b.hasArchive.Swap(true) {
+		b.onLaterArchive()
+		return b.bucket.startUpload(ctx, key)
+	}
+	started, err := b.bucket.startUpload(ctx, key)
+	return bufferingUpload{upload: started, ctx: ctx, bucket: b}, err
+}
+
+func (u bufferingUpload) commit() error {
+	u.bucket.isBlocked.Store(true)
+	defer u.bucket.isBlocked.Store(false)
+	select {
+	case <-u.bucket.mayCommit:
+		return u.upload.commit()
+	case <-u.ctx.Done():
+		return u.ctx.Err()
+	}
+}
+
+func (d *testDatabase) hasImageInManifest() (isListed bool) {
+	content, err := d.config.Store.loadContent(d.t.Context(), d.Client.GetHashKey(), keys.DatabasesSpan)
+	if err == nil {
+		err = content.visitManifest(d.t.Context(), keys.DatabasesSpan, func(_ *manifest.Slice, decoded *inventory) error {
+			isListed = isListed || slices.ContainsFunc(decoded.entries, func(listed entry) bool { return listed.database.name == d.name && listed.IsBase })
+			return nil
+		})
+	}
+	assert.NoError(d.t, err)
+	return isListed
+}
+
+func TestFirstImageKeepsItsHistoryWhileItsCommitIsBlocked(t *testing.T) {
+	t.Parallel()
+	for name, testCase := range map[string]struct{ hasManySegments, isInterrupted bool }{
+		"one segment":   {},
+		"many segments": {hasManySegments: true},
+		"restart":       {isInterrupted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			clone := createInterruptedClone(t, false)
+			ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+			defer cancel()
+			link := &bufferingBucket{bucket: clone.config.Store.bucket, mayCommit: make(chan struct{})}
+			link.onLaterArchive = func() {}
+			var imageTarget *storagetest.Cluster
+			if !testCase.isInterrupted {
+				imageTarget = storagetest.NewCluster(t)
+				link.onLaterArchive = sync.OnceFunc(func() {
+					assert.True(t, clone.hasImageInManifest())
+					report, err := ClusterRestore{Source: clone.config.Store, Target: Config{Client: imageTarget.Client}, Name: "clone"}.Run(ctx)
+					assert.NoError(t, err)
+					assert.Equal(t, 1, report.RestoredCount, "restore before the upload of the changes: %v", report.Failures)
+				})
+			}
+			clone.config.Store.bucket = link
+			config := clone.config
+			config.GetWallTime = func() time.Time {
+				if testCase.hasManySegments || link.isBlocked.Load() {
+					clone.timeOffset.Add(int64(segmentDuration + time.Second))
+				}
+				return clone.GetWallTime()
+			}
+			const blockedSegmentCount = 4
+			endBlocking := sync.OnceFunc(func() {
+				if !testCase.isInterrupted {
+					close(link.mayCommit)
+					return
+				}
+				clone.waitForJournal()
+				cancel()
+			})
+			config.Client = clone.NewClient(kvclient.Config{Sender: pausingSender{clone.Cluster, message.TypeLogEmptyChange, func() {
+				if len(clone.states) > blockedSegmentCount {
+					endBlocking()
+				} else if link.isBlocked.Load() {
+					clone.commitSegment()
+				}
+			}}})
+			err := NewUploader(config, idleInterval).UploadDatabase(ctx, clone.name)
+			require.Equal(t, blockedSegmentCount, len(clone.states)-1, "segments while the commit was blocked")
+			require.Equal(t, testCase.isInterrupted, err != nil, "error: %v", err)
+			if imageTarget != nil {
+				require.True(t, maps.Equal(clone.states[0].expected, exportRows(t, imageTarget, "clone")))
+			}
+
+			clone.restartNode()
+			clone.requireStates(append(clone.states, clone.commitRows(makeRows(8, 0, 1, "after")))...)
+			clone.waitUntilUploaded()
+			target, _ := clone.recoverFleet(ClusterRestore{Name: "clone", Time: clone.states[2].time})
+			require.True(t, maps.Equal(clone.states[2].expected, exportRows(t, target, "clone")))
+		})
+	}
 }

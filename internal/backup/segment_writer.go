@@ -17,6 +17,8 @@ type segmentWriter struct {
 	cancel context.CancelFunc
 	// lastWrite receives the result of the last page. It is nil once that has been taken.
 	lastWrite chan error
+	// isFinishing is set once finishImage has started the last write.
+	isFinishing bool
 }
 
 // newSegmentWriter requires a call of stop, after image.finish and before image.abort.
@@ -27,11 +29,25 @@ func newSegmentWriter(ctx context.Context, image *extentWriter) *segmentWriter {
 
 // startPage requires that waitUntilIdle has returned true.
 func (w *segmentWriter) startPage(pairs []kv.Pair) {
+	w.startWrite(func(ctx context.Context) error {
+		return w.image.addState(ctx, func(yield func([]kv.Pair, error) bool) { yield(pairs, nil) })
+	})
+}
+
+func (w *segmentWriter) startWrite(write func(context.Context) error) {
 	result := make(chan error, 1)
 	w.lastWrite = result
-	go func() {
-		result <- w.image.addState(w.ctx, func(yield func([]kv.Pair, error) bool) { yield(pairs, nil) })
-	}()
+	go func() { result <- write(w.ctx) }()
+}
+
+// finishImage requires that every page is written. It returns false if image.finish, which uploads up to three buffered parts,
+// is still running after endTime. The next call continues the wait.
+func (w *segmentWriter) finishImage(endTime time.Time) (isFinished bool, _ error) {
+	if !w.isFinishing {
+		w.isFinishing = true
+		w.startWrite(w.image.finish)
+	}
+	return w.waitUntilIdle(func() bool { return w.image.config.GetWallTime().After(endTime) })
 }
 
 // waitUntilIdle returns false if hasTimedOut becomes true before the end of the last write.

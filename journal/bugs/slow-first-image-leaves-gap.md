@@ -36,15 +36,13 @@ An attempt that really stalls is repeated later: by 0.1 s after sending at 10 MB
 
 **Cause.** An S3 upload buffers three parts of 8 MiB. Its completion, which sends those, followed the last segment, so nothing spooled the changes or extended the journal meanwhile.
 
-**Attempt, undone.** The completion runs in the background like any page (`segmentWriter.finishImage`), and segments continue until it ends. The changes therefore go to an archive of their own,
-unless the image has at most 4 MiB. The manifest records both in one batch, as it does for a short image and its changes. No format changes.
+**Fix.** The completion runs in the background like any page (`segmentWriter.finishImage`), and segments continue until it ends. The changes therefore go to an archive of their own,
+unless the image has at most 4 MiB. The manifest records the image before the upload of that archive, and again with it. No format changes.
 
-**Cost.** One more archive for each long first image.
+**A failed attempt.** 852c44ee lacked the first of those records, so a cluster that was lost during the upload of the changes lost a clone whose image was complete. Another tester (a model) showed that.
 
-**Limit,** as read in the code. Nothing spools during the upload of a shared object, which holds the images of up to 4 MiB, or during the completion of an image that closes a gap. A gap follows if either takes over 10 minutes.
+**Cost.** One more archive and one more batch of the manifest for each long first image.
 
-## Open
+**Limit,** as read in the code. Nothing spools during the upload of a shared object, which holds the images of up to 4 MiB, during that of the spooled changes, or during the completion of an image that closes a gap. A gap follows if one of those takes over 10 minutes.
 
-That attempt, 852c44ee, was undone. The manifest then listed the image only after the upload of the spooled changes, so a cluster that was lost in between lost a clone whose image was complete.
-Another tester (a model) showed that with test/bugs/backup/uploaded_first_image_is_not_restored. What remains to try is to record the image before those changes.
-The expected failure is test/bugs/backup/buffered_first_image_leaves_gap.
+**Tests.** `TestFirstImageKeepsItsHistoryWhileItsCommitIsBlocked`, and in test/bugs/backup, buffered_first_image_leaves_gap and uploaded_first_image_is_not_restored.
