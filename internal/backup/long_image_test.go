@@ -300,7 +300,7 @@ func (u bufferingUpload) commit() error {
 }
 
 func (d *testDatabase) hasImageInManifest() (isListed bool) {
-	content, err := d.config.Store.loadContent(d.t.Context(), d.Client.GetHashKey(), keys.DatabasesSpan)
+	content, err := d.config.Store.loadContent(d.t.Context(), d.GetHashKey(), keys.DatabasesSpan)
 	if err == nil {
 		err = content.visitManifest(d.t.Context(), keys.DatabasesSpan, func(_ *manifest.Slice, decoded *inventory) error {
 			isListed = isListed || slices.ContainsFunc(decoded.entries, func(listed entry) bool { return listed.database.name == d.name && listed.IsBase })
