@@ -13,10 +13,12 @@ the change log, so the proof needs a new durable summary of the truncated entrie
 
 **Tests.** `TestOpenBugVoterBeyondTheRetainedLogRepairsNoReplica` and `TestOpenBugVoterBeyondTheRetainedLogRepairsNoQuarantine` assert the failure deterministically, and `TestVoterWithinTheRetainedLogRepairsTwoReplicas` is their control.
 
-**The random tests.** A review found that their expected failure was wider than this bug, and that their client ignored every corrupt counter.
+**The random tests.** Two reviews found that their expected failure was wider than this bug, and that their client omitted corrupt counters.
 
-- Only `TestRandomCorruptionOfTwoNodes` has the expected failure. It needs a third voter for which the leader's log is too short (`TestVoterWithinTheRetainedLogIsNoExpectedFailure`).
-  The run then restores one copy, and must pass every remaining check before it is reported as skipped.
-- `TestRandomCorruptionOfDifferentRows` has none. It leaves out a block of a sparse table that reaches the row between the two, because both voters of a range could then lose the same key.
-- The client skips a counter only if the error names a table whose flipped block covers that counter.
-- The final wait reads every block from the disk. A scan missed a block under a range deletion, which failed seed 7062 at the comparison of checksums in 4 of 10 runs.
+- `TestRandomCorruptionOfTwoNodes` accepts only the state that it accepted in 063643c6: the range of the corrupt row, and no quarantine. It also needs a third voter for which the leader's log is too short
+  (`TestVoterWithinTheRetainedLogIsNoExpectedFailure`). The run then restores one copy, and must pass every remaining check before it is reported as skipped. Other seeds than the default ones can fail with this bug's other forms.
+- `TestRandomCorruptionOfDifferentRows` has no expected failure. It leaves out a block of a sparse table that reaches the row between the two, because both voters of a range could then lose the same key.
+  `TestRandomCorruptionOfDifferentRowsWithThirdVoter` leaves out no block, and accepts every form of this bug.
+- The client omits no request. It takes a counter from its write keys only if the error names a table whose flipped block covers that counter.
+- The scan and the repairs that it starts must finish without other help. Only then does the test read every block from the disk, which starts repairs too.
+  A scan misses a block under a range deletion, which failed seed 7062 at the comparison of checksums in 4 of 10 runs.

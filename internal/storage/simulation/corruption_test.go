@@ -65,15 +65,12 @@ func (n *node) scanKeys(options *pebble.IterOptions) error {
 	return iterator.Close()
 }
 
-// waitUntilReadable reports whether a scan of the whole engine succeeds within settleTimeout. Like the scrubber, it also reads the
-// blocks that a range deletion hides from the scan.
-func (n *node) waitUntilReadable() bool {
-	return n.cluster.runUntil(settleTimeout, func() bool {
-		n.cluster.runFor(time.Second)
-		isIntact, err := n.engine.VerifySpan(n.cluster.t.Context(), keys.ClusterSpan)
-		require.NoError(n.cluster.t, err)
-		return n.scanEngine() == nil && isIntact
-	})
+// verifyBlocks reports whether every block is intact. Like the scrubber, it also reads the blocks that a range deletion hides
+// from a scan, and starts their repair.
+func (n *node) verifyBlocks() bool {
+	isIntact, err := n.engine.VerifySpan(n.cluster.t.Context(), keys.ClusterSpan)
+	require.NoError(n.cluster.t, err)
+	return isIntact
 }
 
 func (n *node) corruptAndReadRow(index int) {
@@ -95,16 +92,18 @@ func (c *counterCluster) waitForPatch(n *node) {
 	c.waitUntil(10*time.Second, "the table is patched", func() bool { return n.countQuarantinedReplicas() > 0 && !n.engine.HasSuspectTables() })
 }
 
+func (c *counterCluster) isRepaired() bool {
+	// A node does not list a replica during the installation of its snapshot, but its leader does.
+	if slices.ContainsFunc(c.listLedRanges(), func(status replica.RangeStatus) bool { return len(status.ListLaggingNodes()) > 0 }) {
+		return false
+	}
+	return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.engine.HasSuspectTables() || n.countQuarantinedReplicas() > 0 })
+}
+
 func (c *counterCluster) checkRepair() {
 	c.t.Helper()
 	c.removeFaults()
-	c.waitUntil(settleTimeout, "every replica is repaired", func() bool {
-		// A node does not list a replica during the installation of its snapshot, but its leader does.
-		if slices.ContainsFunc(c.listLedRanges(), func(status replica.RangeStatus) bool { return len(status.ListLaggingNodes()) > 0 }) {
-			return false
-		}
-		return !slices.ContainsFunc(c.nodes, func(n *node) bool { return n.engine.HasSuspectTables() || n.countQuarantinedReplicas() > 0 })
-	})
+	c.waitUntil(settleTimeout, "every replica is repaired", c.isRepaired)
 	c.checkCounters()
 	_, status := c.waitForLeader(makeCounterKey(0))
 	for _, member := range status.Descriptor.Replicas {
@@ -244,19 +243,28 @@ func (c *counterCluster) blockSpanCopies() {
 	}
 }
 
-func TestRandomCorruption(t *testing.T) { runRandomCorruption(t, corruptRowIndex) }
+func TestRandomCorruption(t *testing.T) { runRandomCorruption(t, nil, corruptRowIndex) }
 
 func TestRandomCorruptionOfTwoNodes(t *testing.T) {
-	runRandomCorruption(t, corruptRowIndex, corruptRowIndex)
+	isExpectedFailure := func(c *counterCluster) bool {
+		return c.isBlockedByLaggingVoters(corruptRowIndex) && c.hasUnrepairableRange()
+	}
+	runRandomCorruption(t, isExpectedFailure, corruptRowIndex, corruptRowIndex)
 }
 
 // The two nodes can be the only voters, and must then repair each other.
 func TestRandomCorruptionOfDifferentRows(t *testing.T) {
-	runRandomCorruption(t, corruptRowIndex-9, corruptRowIndex+9)
+	runRandomCorruption(t, nil, corruptRowIndex-9, corruptRowIndex+9)
+}
+
+// No block is spared, so both nodes can lose the same keys.
+func TestRandomCorruptionOfDifferentRowsWithThirdVoter(t *testing.T) {
+	runRandomCorruption(t, (*counterCluster).hasUnrepairableRange, corruptRowIndex-9, corruptRowIndex+9)
 }
 
 // runRandomCorruption keeps corrupting rowIndexes[i] on node i+1, amid the faults and range operations of TestRandomReplication.
-func runRandomCorruption(t *testing.T, rowIndexes ...int) {
+// If isExpectedFailure is set, the nodes may lose the same keys, and a run in that state is skipped after its remaining checks.
+func runRandomCorruption(t *testing.T, isExpectedFailure func(*counterCluster) bool, rowIndexes ...int) {
 	corruptNodeCount := len(rowIndexes)
 	runSeeds(t, func(t *testing.T, seed uint64) {
 		c, isRunning := newFilledCluster(t, randomNodeCount), true
@@ -268,7 +276,7 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 			c.blockSpanCopies()
 		}
 		// Two replicas with the same damage need a third voter.
-		c.keepsVoterCount = corruptNodeCount > 1 && rowIndexes[0] == rowIndexes[1]
+		c.keepsVoterCount = isExpectedFailure != nil
 		// A block of a sparse table can span both rows, which would be the same damage too.
 		var sparedKeys [][]byte
 		if corruptNodeCount > 1 && !c.keepsVoterCount {
@@ -294,18 +302,33 @@ func runRandomCorruption(t *testing.T, rowIndexes ...int) {
 		c.removeFaults()
 		// The cache or a newer table may have hidden a corrupt block.
 		wasBlocked := false
+		waitForRepair := func(description string, isRepaired func() bool) {
+			poll := func() bool {
+				c.runFor(time.Second)
+				return isRepaired()
+			}
+			isDone := c.runUntil(settleTimeout, poll)
+			if !isDone && isExpectedFailure != nil && isExpectedFailure(c) {
+				wasBlocked = true
+				c.restoreOneCopy()
+				isDone = c.runUntil(settleTimeout, poll)
+			}
+			require.True(t, isDone, "%s fails after %v\n%s", description, settleTimeout, c.describeRanges())
+		}
 		for _, n := range c.nodes[:corruptNodeCount] {
 			n.crash()
 			n.start()
-			isReadable := n.waitUntilReadable()
-			if !isReadable && c.keepsVoterCount && c.isBlockedByLaggingVoters() {
-				wasBlocked = true
-				c.restoreOneCopy()
-				isReadable = n.waitUntilReadable()
-			}
-			require.True(t, isReadable, "node %d has a corrupt block after %v\n%s", n.id, settleTimeout, c.describeRanges())
+			waitForRepair(fmt.Sprint("the scan of node ", n.id), func() bool { return n.scanEngine() == nil })
 		}
 		c.runFor(5 * time.Second)
+		// verifyBlocks starts repairs, so those of the damage that reads have found must be complete before it.
+		waitForRepair("the repair of the replicas", c.isRepaired)
+		for _, n := range c.nodes[:corruptNodeCount] {
+			if !n.verifyBlocks() {
+				waitForRepair(fmt.Sprint("the verification of node ", n.id), n.verifyBlocks)
+				c.runFor(5 * time.Second)
+			}
+		}
 		c.checkRepair()
 		if wasBlocked {
 			t.Skip("expected failure: journal/bugs/lagging-replica-cannot-repair.md")

@@ -97,6 +97,22 @@ func (n *node) readCounter(index int) uint64 {
 	return n.readNumber(keys.DataSpace.AppendKey(nil, makeCounterKey(index)))
 }
 
+// readClientCounter is readCounter, except that it counts the write keys if the test has corrupted the counter's block on n.
+// Any other error fails the test.
+func (n *node) readClientCounter(index int) (value uint64) {
+	key := keys.DataSpace.AppendKey(nil, makeCounterKey(index))
+	stored, err := n.engine.Get(key)
+	corruption := pebble.ExtractDataCorruptionInfo(err)
+	if corruption == nil || !slices.ContainsFunc(n.bitFlips, func(flip bitFlip) bool { return flip.path == corruption.Path && flip.coversKey(key) }) {
+		require.NoError(n.cluster.t, err)
+		return decodeNumber(stored)
+	}
+	for n.readNumber(makeWriteKey(index, value+1)) != 0 {
+		value++
+	}
+	return value
+}
+
 func (a *counterApplication) StartLeadership(leadership replica.Leadership, state []byte) {
 	c := a.cluster
 	started := &counterLeadership{
@@ -165,7 +181,7 @@ func (n *node) findLeadership(index int) *counterLeadership {
 func (c *counterCluster) increment(l *counterLeadership, index int, done func(replica.Outcome)) {
 	history := &c.counters[index]
 	history.lastWriteID++
-	value, writeID := max(l.proposedValues[index], l.node.readCounter(index))+1, history.lastWriteID
+	value, writeID := max(l.proposedValues[index], l.node.readClientCounter(index))+1, history.lastWriteID
 	l.proposedValues[index] = value
 	l.writeCount++
 	command := &replica.Command{State: binary.AppendUvarint(nil, l.writeCount), SizeDelta: 1}
@@ -199,7 +215,7 @@ func (l *counterLeadership) hasLease() bool { return l.Leadership.(replica.Lease
 
 // read reads a counter on a leader, and checks that a confirmed value is current.
 func (c *counterCluster) read(l *counterLeadership, index int, done func(isConfirmed bool)) {
-	value, acknowledged, wasSuperseded, startTime := l.node.readCounter(index), c.counters[index].acknowledged, l.isSuperseded, c.now
+	value, acknowledged, wasSuperseded, startTime := l.node.readClientCounter(index), c.counters[index].acknowledged, l.isSuperseded, c.now
 	checkRead := func(isConfirmed bool) {
 		if isConfirmed {
 			c.confirmedCount++
@@ -215,20 +231,12 @@ func (c *counterCluster) read(l *counterLeadership, index int, done func(isConfi
 	}
 }
 
-// isCounterCorrupt reports whether the test has corrupted the block of a counter on n. Any other error fails the client's read.
-func (n *node) isCounterCorrupt(index int) bool {
-	key := keys.DataSpace.AppendKey(nil, makeCounterKey(index))
-	_, err := n.engine.Get(key)
-	corruption := pebble.ExtractDataCorruptionInfo(err)
-	return corruption != nil && slices.ContainsFunc(n.bitFlips, func(flip bitFlip) bool { return flip.path == corruption.Path && flip.coversKey(key) })
-}
-
 // runClient reads and increments random counters on every node that believes it leads them, while isRunning holds.
 func (c *counterCluster) runClient(meanInterval time.Duration, isRunning *bool) {
 	c.repeat(meanInterval, func() bool {
 		index := c.random.IntN(counterCount)
 		for _, n := range c.nodes {
-			if l := n.findLeadership(index); l != nil && *isRunning && !n.isCounterCorrupt(index) {
+			if l := n.findLeadership(index); l != nil && *isRunning {
 				c.read(l, index, func(bool) {})
 				for range c.random.IntN(3) {
 					c.increment(l, index, func(replica.Outcome) {})

@@ -50,7 +50,7 @@ func runWithQuarantinedPeer(t *testing.T, rowIndexes [2]int, check func(c *count
 // Node 2 needs a snapshot from node 1, which needs keys from node 2.
 func TestQuarantinedReplicaRepairsAPeer(t *testing.T) {
 	runWithQuarantinedPeer(t, [2]int{corruptRowIndex - 9, corruptRowIndex + 9}, func(c *counterCluster) {
-		require.False(c.t, c.isBlockedByLaggingVoters(), "the random tests would skip this state")
+		require.False(c.t, c.hasUnrepairableRange(), "a random test would skip this state")
 		c.waitUntil(settleTimeout, "both nodes are repaired", func() bool {
 			return !c.nodes[0].engine.HasSuspectTables() && c.nodes[1].countQuarantinedReplicas() == 0
 		})

@@ -86,10 +86,26 @@ func TestVoterWithinTheRetainedLogRepairsTwoReplicas(t *testing.T) {
 	c.checkRepair()
 }
 
-// isBlockedByLaggingVoters reports the state of journal/bugs/lagging-replica-cannot-repair.md. In one range, nodes 1 and 2 have the log, and
+// isBlockedByLaggingVoters reports the state of journal/bugs/lagging-replica-cannot-repair.md: voter 1 cannot read corruptRowIndex,
+// voter 2 cannot read secondRowIndex, neither is quarantined, and all other replicas lag.
+func (c *counterCluster) isBlockedByLaggingVoters(secondRowIndex int) bool {
+	_, status := c.waitForLeader(makeCounterKey(0))
+	laggingNodeIDs := status.ListLaggingNodes()
+	for nodeIndex, rowIndex := range []int{corruptRowIndex, secondRowIndex} {
+		n := c.nodes[nodeIndex]
+		if !engine.IsDiskFailure(n.readRow(rowIndex)) || n.countQuarantinedReplicas() > 0 || slices.Contains(laggingNodeIDs, n.id) {
+			return false
+		}
+	}
+	return len(laggingNodeIDs) > 0 && !slices.ContainsFunc(status.Descriptor.Replicas, func(member kv.ReplicaDescriptor) bool {
+		return member.NodeID > 2 && !slices.Contains(laggingNodeIDs, member.NodeID)
+	})
+}
+
+// hasUnrepairableRange reports any form of that bug. In one range, nodes 1 and 2 have the log, and
 // its other replicas, of which one is a voter, are beyond the retained log. One of the two has damaged keys that the other lacks, and the other
 // is quarantined or has the same problem.
-func (c *counterCluster) isBlockedByLaggingVoters() bool {
+func (c *counterCluster) hasUnrepairableRange() bool {
 	first, second := c.nodes[0], c.nodes[1]
 	return slices.ContainsFunc(c.listLedRanges(), func(status replica.RangeStatus) bool {
 		hasThirdVoter := slices.ContainsFunc(status.Descriptor.Replicas, func(member kv.ReplicaDescriptor) bool { return member.NodeID > 2 && !member.IsLearner })
@@ -106,7 +122,7 @@ func (c *counterCluster) isBlockedByLaggingVoters() bool {
 	})
 }
 
-// restoreOneCopy removes the premise of isBlockedByLaggingVoters, so that any other cause of a failed repair remains.
+// restoreOneCopy removes the premise of hasUnrepairableRange, so that any other cause of a failed repair remains.
 func (c *counterCluster) restoreOneCopy() {
 	restored := c.nodes[0]
 	if restored.countQuarantinedReplicas() > 0 {
@@ -147,7 +163,7 @@ func TestOpenBugVoterBeyondTheRetainedLogRepairsNoReplica(t *testing.T) {
 			c.nodes[1].corruptAndReadRow(secondRowIndex)
 			c.nodes[2].start()
 			c.runFor(20 * time.Second)
-			require.True(t, c.isBlockedByLaggingVoters(), "the expected failure is absent\n%s", c.describeRanges())
+			require.True(t, c.isBlockedByLaggingVoters(secondRowIndex) && c.hasUnrepairableRange(), "the expected failure is absent\n%s", c.describeRanges())
 			require.NoError(t, c.nodes[2].readRow(corruptRowIndex))
 			require.NoError(t, c.completeIncrement(0).readRow(0))
 			c.restoreOneCopy()
@@ -166,7 +182,7 @@ func TestOpenBugVoterBeyondTheRetainedLogRepairsNoQuarantine(t *testing.T) {
 	c.filter = nil
 	c.nodes[2].start()
 	c.runFor(20 * time.Second)
-	require.True(t, c.isBlockedByLaggingVoters(), "the expected failure is absent\n%s", c.describeRanges())
+	require.True(t, c.hasUnrepairableRange(), "the expected failure is absent\n%s", c.describeRanges())
 	require.NoError(t, c.nodes[2].readRow(corruptRowIndex))
 	c.restoreOneCopy()
 	c.checkRepair()
@@ -177,7 +193,7 @@ func TestVoterWithinTheRetainedLogIsNoExpectedFailure(t *testing.T) {
 	c.nodes[0].corruptAndReadRow(corruptRowIndex)
 	c.nodes[1].corruptAndReadRow(corruptRowIndex)
 	c.runFor(5 * time.Second)
-	require.False(t, c.isBlockedByLaggingVoters())
+	require.False(t, c.hasUnrepairableRange())
 }
 
 // Nodes 1 and 2 are corrupt in different blocks. Node 3 answers each query last, with a copy that no log can update.
