@@ -80,7 +80,21 @@ func StartCluster(t testing.TB, options Options) *Cluster {
 		}
 	})
 	require.NoError(t, cluster.WriteManifest())
+	if options.StorageFlags == nil && options.Executable == "" && options.InitialFiles == nil {
+		waitForInitialSplits(t, cluster)
+	}
 	return &Cluster{Cluster: cluster, DataDirectory: config.DataDirectory}
+}
+
+// initialRangeCounts is by the number of storage nodes, with the default placement.
+var initialRangeCounts = map[int]int{1: 5, 3: 17}
+
+// waitForInitialSplits keeps them out of the test. A split ends a leadership, and so drops locks and reserved sequence values.
+func waitForInitialSplits(t testing.TB, cluster *devcluster.Cluster) {
+	WaitUntil(t, "the initial splits are complete", func() bool {
+		status, err := cluster.Admin.GetStatus(NewContext(t))
+		return err == nil && status.RangeCount >= initialRangeCounts[len(cluster.StorageNodes)]
+	})
 }
 
 // Restart starts nodes that were killed or stopped, and waits until the cluster serves.

@@ -114,7 +114,9 @@ func (p *planner) isHot(led *ledRange) bool {
 
 // planLeaderMove moves a leadership, which copies no data, to the leader of the range's cell, or else to a less loaded follower in its group.
 func (p *planner) planLeaderMove(led *ledRange) *action {
-	if led.isSystem() && !p.hasCurrentLayout() { // Its leader's group becomes its group, and moves would delay the first layout.
+	if p.layout.Version == 0 { // The cell's primary is unknown, and would take the leadership back after receivedBalanceDelay.
+		return nil
+	} else if led.isSystem() && !p.hasCurrentLayout() { // Its leader's group becomes its group, and moves would delay the first layout.
 		return nil
 	}
 	group := p.getGroup(led)

@@ -240,3 +240,14 @@ func TestNodeWithASlowLogBalancesNoLeadership(t *testing.T) {
 		require.Equal(t, hasSlowLog, m.computeLoads()[1].LeaderCount == len(m.ranges))
 	}
 }
+
+func TestNodeWithoutALayoutBalancesNoLeadership(t *testing.T) {
+	m := newModel(t, Config{}, "a", "b", "c")
+	m.runUntilStable()
+	led := m.ranges[1]
+	p := &planner{
+		config: m.config, localID: led.leaderID, random: m.random, now: m.now, topology: newTopology(membership.NewView(m.members)), loads: m.computeLoads(),
+	}
+	p.setLayout(&layout{})
+	require.Nil(t, p.planLeaderMove(&led.ledRange))
+}
