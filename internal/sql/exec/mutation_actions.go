@@ -3,6 +3,7 @@ package exec
 import (
 	"cmp"
 	"slices"
+	"sort"
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -67,8 +68,8 @@ func (q *mutationQueue) addRemovedKey(reference *plan.Reference, action catalog.
 }
 
 // enforceRemovals handles one level of a cascade. It reads the children of all removals together, then takes the
-// actions in order, as PostgreSQL does.
-func (q *mutationQueue) enforceRemovals(removals []*removal) error {
+// actions and runs checks in order, as PostgreSQL does.
+func (q *mutationQueue) enforceRemovals(removals []*removal, checks []queuedParentCheck) error {
 	searches := make([]*childSearch, len(removals))
 	for i, removed := range removals {
 		searches[i] = newChildSearch(removed)
@@ -76,15 +77,23 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 	if err := q.findChildren(searches...); err != nil {
 		return err
 	}
+	var err error
 	if dependsOnParentOrder(searches) || len(searches) > 1 && slices.ContainsFunc(searches, (*childSearch).firesTriggers) ||
-		slices.ContainsFunc(searches, (*childSearch).firesBeforeRowTriggers) {
-		var err error
-		if searches, err = q.splitByKey(searches); err != nil {
-			return err
-		}
+		slices.ContainsFunc(searches, (*childSearch).firesBeforeRowTriggers) || changesRequiredKeys(searches, checks) {
+		searches, err = q.splitByKey(searches)
+	} else if len(checks) > 0 {
+		checks, err = q.resolveChecksOfChildren(searches, checks)
+	}
+	if err != nil {
+		return err
 	}
 	writeCounts := q.environment.writeCounts
 	for _, search := range searches {
+		precedingCount := sort.Search(len(checks), func(i int) bool { return checks[i].removedKeyCount >= search.keys[0].sequenceNumber })
+		if err := q.runParentChecks(checks[:precedingCount]); err != nil {
+			return err
+		}
+		checks = checks[precedingCount:]
 		// An earlier action may have changed, moved or deleted some of the children. Its trigger may have added one, whose own
 		// check passes if another parent has taken over the key.
 		childOID := search.reference.Child.OID
@@ -106,7 +115,44 @@ func (q *mutationQueue) enforceRemovals(removals []*removal) error {
 			return err
 		}
 	}
-	return nil
+	return q.runParentChecks(checks)
+}
+
+// changesRequiredKeys reports whether an action of searches can add or remove a key that one of checks requires.
+func changesRequiredKeys(searches []*childSearch, checks []queuedParentCheck) bool {
+	return slices.ContainsFunc(searches, func(search *childSearch) bool {
+		isAssigned := func(position int) bool { return slices.Contains(search.reference.ChildPositions, position) }
+		return len(search.children) > 0 && plan.IsModifyingAction(search.action) && slices.ContainsFunc(checks, func(check queuedParentCheck) bool {
+			return check.reference.Parent.OID == search.reference.Child.OID &&
+				(search.getChildEvent() == catalog.TriggerOnDelete || slices.ContainsFunc(check.reference.ParentPositions, isAssigned))
+		})
+	})
+}
+
+// resolveChecksOfChildren takes the checks of the rows that searches will write, and returns the others. A check runs at once if it
+// precedes the first such write in PostgreSQL's order, and is otherwise postponed like that of any rewritten row.
+func (q *mutationQueue) resolveChecksOfChildren(searches []*childSearch, checks []queuedParentCheck) (others []queuedParentCheck, err error) {
+	firstNumbers := map[string]int{}
+	for _, search := range searches {
+		if !plan.IsModifyingAction(search.action) {
+			continue
+		}
+		for _, child := range search.children {
+			number := search.keys[child.keyOrdinal].sequenceNumber
+			firstNumbers[string(child.key)] = min(number, cmp.Or(firstNumbers[string(child.key)], number))
+		}
+	}
+	for i := 0; i < len(checks) && err == nil; i++ {
+		switch number, isWritten := firstNumbers[string(checks[i].rowKey)]; {
+		case !isWritten:
+			others = append(others, checks[i])
+		case number <= checks[i].removedKeyCount:
+			q.postponedChecks = append(q.postponedChecks, &checks[i].parentCheck)
+		default:
+			err = q.runParentChecks(checks[i : i+1])
+		}
+	}
+	return others, err
 }
 
 // firesTriggers reports whether the action writes a table with triggers, which see the order of the actions.

@@ -46,7 +46,7 @@ func (w *tableWriter) checkParent(ordinal int, rowKey []byte, row []types.Datum)
 	if isDeferred {
 		return environment.Deferred.add(environment, deferredCheck{parentCheck: check})
 	}
-	w.queue.parentChecks = append(w.queue.parentChecks, check)
+	w.queue.parentChecks = append(w.queue.parentChecks, queuedParentCheck{check, w.queue.removedKeyCount})
 	return w.queue.chargeEntry(check.values)
 }
 
@@ -64,7 +64,7 @@ func (c *parentCheck) verify(environment *Environment) error {
 	if err := environment.Meter.Step(stepsPerWrittenKey); err != nil {
 		return err
 	}
-	if c.rowKey != nil && environment.Txn.IsWrittenSince(c.rowKey, c.writtenAt) {
+	if c.isRewritten(environment) {
 		pair, isFound, err := readKey(environment, kv.Read{Start: c.rowKey}, kv.LockNone)
 		if !isFound {
 			return err
@@ -84,10 +84,9 @@ func (c *parentCheck) verify(environment *Environment) error {
 	return requireParent(environment, key, c.reference, c.values)
 }
 
-// precedesParentWrite reports whether the parent's key was written after the child. verify reports a key that cannot be encoded.
-func (c *parentCheck) precedesParentWrite(environment *Environment) bool {
-	key, err := appendRequiredKey(environment, nil, c.reference, c.values)
-	return err == nil && environment.Txn.IsWrittenSince(key, c.writtenAt)
+// isRewritten reports whether the child has been updated or deleted since the write that queued c.
+func (c *parentCheck) isRewritten(environment *Environment) bool {
+	return c.rowKey != nil && environment.Txn.IsWrittenSince(c.rowKey, c.writtenAt)
 }
 
 // checkParentLockable rejects a foreign key check in a transaction that became read-only after its write, because PostgreSQL's check locks a row.

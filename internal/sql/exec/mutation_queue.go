@@ -14,10 +14,14 @@ const queueEntrySize = 128
 // constraintWork is the referential actions and checks that no AFTER trigger separates, and that run in batches.
 type constraintWork struct {
 	removals     []*removal
-	parentChecks []parentCheck
+	parentChecks []queuedParentCheck
 	keyChecks    []keyCheck
-	// examinedCount is the number of parentChecks that have preceded a batch of removals.
-	examinedCount int
+}
+
+// queuedParentCheck follows the removed keys whose sequenceNumber is at most removedKeyCount.
+type queuedParentCheck struct {
+	parentCheck
+	removedKeyCount int
 }
 
 // queuedCall is an AFTER trigger with the work that precedes it.
@@ -38,6 +42,8 @@ type mutationQueue struct {
 	calls       []queuedCall
 	// constraintWork follows the last of calls.
 	constraintWork
+	// postponedChecks follow all other work.
+	postponedChecks              []*parentCheck
 	chargedSize, removedKeyCount int
 }
 
@@ -105,7 +111,10 @@ func (q *mutationQueue) finish() error {
 			if err := q.checkTablesUnchanged(); err != nil {
 				return err
 			}
-			return q.runWork(q.takeWork())
+			if err := q.runWork(q.takeWork()); err != nil {
+				return err
+			}
+			return q.runPostponedChecks()
 		}
 		if err := q.runPrecedingWork(index); err != nil {
 			return err
@@ -135,19 +144,36 @@ func (q *mutationQueue) closeTransitions(call TriggerCall) {
 	}
 }
 
-// runRemovals takes the removals from work. A check that PostgreSQL queues before the removal of its parent runs first, because
-// the referential action would delete or change the child, and so cancel the check.
+// runRemovals takes the removals and the parent checks from work, which form one level of a cascade.
 func (q *mutationQueue) runRemovals(work *constraintWork) error {
-	for ; work.examinedCount < len(work.parentChecks); work.examinedCount++ {
-		if check := &work.parentChecks[work.examinedCount]; check.precedesParentWrite(q.environment) {
-			if err := check.verify(q.environment); err != nil {
-				return err
-			}
+	removals, checks := work.removals, work.parentChecks
+	work.removals, work.parentChecks = nil, nil
+	return q.enforceRemovals(removals, checks)
+}
+
+// runParentChecks postpones the check of a row that has been written again, because PostgreSQL checks only a row's last version,
+// after further actions.
+func (q *mutationQueue) runParentChecks(checks []queuedParentCheck) error {
+	for i := range checks {
+		check := &checks[i].parentCheck
+		if check.isRewritten(q.environment) {
+			q.postponedChecks = append(q.postponedChecks, check)
+		} else if err := check.verify(q.environment); err != nil {
+			return err
 		}
 	}
-	removals := work.removals
-	work.removals = nil
-	return q.enforceRemovals(removals)
+	return nil
+}
+
+func (q *mutationQueue) runPostponedChecks() error {
+	checks := q.postponedChecks
+	q.postponedChecks = nil
+	for _, check := range checks {
+		if err := check.verify(q.environment); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (q *mutationQueue) runPrecedingWork(index int) error {
@@ -170,12 +196,7 @@ func (q *mutationQueue) runWork(work constraintWork) error {
 			return err
 		}
 	}
-	for i := range work.parentChecks {
-		if err := work.parentChecks[i].verify(q.environment); err != nil {
-			return err
-		}
-	}
-	return nil
+	return q.runParentChecks(work.parentChecks)
 }
 
 // checkTablesUnchanged fails if a function or trigger has altered a table while the statement was writing it.
