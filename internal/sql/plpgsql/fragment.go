@@ -122,7 +122,10 @@ func compileShow(options plan.Options, name string) (*exec.Statement, error) {
 	return exec.Compile(options, node)
 }
 
-func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
+// callCompiler is compileOutputs or compileFields.
+type callCompiler func(plan.Options, *pg.CallStmt) (*exec.Statement, *builtins.Call, error)
+
+func compileQuery(options plan.Options, node *pg.Node, compileProcedureCall callCompiler) (*query, error) {
 	if !isPlannable(node) {
 		return nil, sqlstate.Errorf(sqlstate.InvalidCursorDefinition, "cannot use a statement that returns no rows as a query")
 	}
@@ -131,8 +134,7 @@ func compileQuery(options plan.Options, node *pg.Node) (*query, error) {
 	var procedureCall *builtins.Call
 	var err error
 	if call := node.GetCallStmt(); call != nil {
-		if statement, err = compileCall(options, call, selectFields); err == nil {
-			procedureCall = statement.Query.From.Functions[0].Expr.Call
+		if statement, procedureCall, err = compileProcedureCall(options, call); err == nil {
 			procedureCall.IsAtomic = true
 		}
 	} else if show := node.GetVariableShowStmt(); show != nil {
@@ -263,7 +265,11 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 	if f.program.function.Language == catalog.LanguageSQL {
 		options.ResultRowType, options.HasOpaqueParameters = f.program.resultType, true
 	}
-	planned, err := compileQuery(options, source.node)
+	compileProcedureCall := compileOutputs
+	if source.isCallStatement || len(resultTypes) > 0 || options.ResultRowType != nil {
+		compileProcedureCall = compileFields
+	}
+	planned, err := compileQuery(options, source.node, compileProcedureCall)
 	if fieldErr != nil && sqlstate.HasCode(err, sqlstate.UndefinedTable) {
 		return nil, fieldErr
 	}

@@ -22,21 +22,37 @@ const procedureAlias = "called procedure"
 
 // CompileCall plans CALL as a query over the procedure's result, which has one row with the output parameters, if any.
 func CompileCall(options plan.Options, statement *pg.CallStmt) (*exec.Statement, error) {
+	compiled, _, err := compileOutputs(options, statement)
+	return compiled, err
+}
+
+// compileOutputs is CompileCall, and also returns the call of the procedure in that plan. options requests no conversion of the result.
+func compileOutputs(options plan.Options, statement *pg.CallStmt) (*exec.Statement, *builtins.Call, error) {
+	compiled, call, err := compileFields(options, statement)
+	if err != nil || !compiled.Query.From.Functions[0].ExpandsRecord {
+		return compiled, call, err
+	}
+	function, _ := call.Function.Definition.(*catalog.Function)
+	outputs := slices.DeleteFunc(slices.Clone(function.Parameters), func(parameter catalog.Parameter) bool { return !parameter.Mode.IsOutput() })
+	if len(outputs) > 1 {
+		return compiled, call, nil
+	}
+	compiled, err = compileCall(options, statement, func(call *pg.Node) *pg.SelectStmt {
+		return &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithNameAndVal(cmp.Or(outputs[0].Name, "column1"), call, -1)}}
+	})
+	if err != nil {
+		return nil, nil, err
+	}
+	return compiled, compiled.Query.Targets[0].Expr.Call, nil
+}
+
+// compileFields differs from compileOutputs in that a single output parameter of a row type has a column for each field.
+func compileFields(options plan.Options, statement *pg.CallStmt) (*exec.Statement, *builtins.Call, error) {
 	compiled, err := compileCall(options, statement, selectFields)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	// In FROM, the value of a single output parameter of a row type has a column for each field.
-	result := compiled.Query.From.Functions[0].Expr
-	if result.Type.Family != types.FamilyRecord || result.Type.Is(types.AnyRecord) {
-		return compiled, nil
-	}
-	function, _ := result.Call.Function.Definition.(*catalog.Function)
-	index := slices.IndexFunc(function.Parameters, func(parameter catalog.Parameter) bool { return parameter.Mode.IsOutput() })
-	return compileCall(options, statement, func(call *pg.Node) *pg.SelectStmt {
-		name := cmp.Or(function.Parameters[index].Name, "column1")
-		return &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithNameAndVal(name, call, -1)}}
-	})
+	return compiled, compiled.Query.From.Functions[0].Expr.Call, nil
 }
 
 // selectFields returns SELECT * FROM call.

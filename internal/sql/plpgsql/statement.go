@@ -306,7 +306,7 @@ func (f *frame) planDynamic(call dynamicCall, node *pg.Node, isCursor bool) (*qu
 	return f.planWithLocks(func() (*query, error) {
 		options, arguments := f.runtime.host.GetPlanOptions(), f.getDynamicArguments(call)
 		options.ParameterTypes, options.ResolveVariable, options.IsCursor = arguments.Types, arguments.ResolveVariable, isCursor
-		return compileQuery(options, node)
+		return compileQuery(options, node, compileOutputs)
 	})
 }
 
