@@ -488,7 +488,38 @@ func (q *queryPlanner) addDistinctAndSort() {
 // that are isCheapAndStable below it, so all rows have the role and the settings of the first. Where it may scan an index instead, it
 // evaluates nothing for a row that is never fetched.
 func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
-	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) && q.isUnindexedColumn(order[0])
+	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) && (q.isUnindexedColumn(order[0]) || q.isUnindexedExpr(order[0].Expr))
+}
+
+// isUnindexedExpr reports whether key is computed from an aggregate, a window function or columns of tables, and no index begins with an
+// expression that can read those columns.
+func (q *queryPlanner) isUnindexedExpr(key *plan.Expr) bool {
+	if key.ContainsKind(plan.ExprAggregate) || key.ContainsKind(plan.ExprWindow) || key.IsVolatile() {
+		return true
+	}
+	columns := key.CollectColumns()
+	if key.StripRelabeling().IsRegister() || columns.IsEmpty() {
+		return false
+	}
+	q.query.From.VisitLeaves(func(source *plan.Source) {
+		if source.Table == nil {
+			return
+		}
+		for position, column := range source.Table.Columns {
+			if position < len(source.Columns) && columns.Contains(source.Columns[position]) && !hasExpressionIndex(source.Table, column.ID) {
+				columns = columns.Subtract(plan.NewColumnSet(source.Columns[position]))
+			}
+		}
+	})
+	return columns.IsEmpty()
+}
+
+// hasExpressionIndex reports whether an index of table begins with an expression and depends on the column with columnID.
+func hasExpressionIndex(table *catalog.Table, columnID catalog.ColumnID) bool {
+	return slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool {
+		return index.Method == catalog.MethodBTree && len(index.Keys) > 0 && index.Keys[0].Expression != "" &&
+			slices.Contains(catalog.ListColumnIDs(index.Dependencies, table.OID), columnID)
+	})
 }
 
 // isUnindexedColumn reports whether order is by a column of a table, and no index of that begins with this order.
