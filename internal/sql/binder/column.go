@@ -31,6 +31,10 @@ func (b *Binder) bindColumnReference(s *scope, reference *pg.ColumnRef) *plan.Ex
 		b.failf(sqlstate.SyntaxError, "row expansion via \"*\" is not supported here")
 	}
 	variable, precedence := b.findVariable(names)
+	if isStar && variable != nil && variable.Type.Family != types.FamilyRecord {
+		// Only a record variable competes with a table for name.*.
+		precedence = plan.ColumnWins
+	}
 	if variable != nil && precedence == plan.VariableWins {
 		return variable
 	}
