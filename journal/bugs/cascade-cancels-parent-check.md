@@ -6,18 +6,28 @@
 
 **Cause.** The queue ran all referential actions before all parent checks, and a check is canceled once its row has changed.
 
-**Fix.** Before each batch of actions, the checks run whose parent's key was written after their row. Running the whole queue in order would cost a round trip for each row of a cascade through composite keys.
+**Fix.** Each check has a position among the removed keys, and runs at its own level of the cascade, as in PostgreSQL's queue. If an action of that level can add or remove a key that a check requires,
+the level runs key by key. Otherwise the actions stay grouped, and a check precedes them if it precedes the first write of its row. The check of a rewritten row is postponed to the statement's end.
 
-**Tests.** `TestSQL/dml/checks_before_actions` and test/bugs/sql/cascade_deletes_row_that_fails_parent_check.
+**Cost.** A level that runs key by key takes a round trip for each key whose children an earlier action has changed.
+
+**Tests.** `TestSQL/dml/checks_before_actions`, and in test/bugs/sql cascade_deletes_row_that_fails_parent_check, second_cascade_level_cancels_parent_check, parent_check_precedes_earlier_cascade,
+parent_check_survives_earlier_set_null and later_cascade_runs_with_earlier_one_before_parent_check.
+Of 21,000 random `WITH` statements over 700 schemas, 139 differed from PostgreSQL with the first attempt below, and 14 differ now, one of them newly.
+
+## Attempts, undone
+
+| Attempt | Result |
+| --- | --- |
+| Before each batch of actions, the checks ran whose parent's key was written after their row. | It missed a parent that only a cascade deletes, and gave a needless `23503` for a row that an earlier action deletes or rewrites. |
+| 8692305b ran another foreign key's earlier actions before the check. | Actions are grouped by foreign key, so a later one overtook a `NO ACTION` check. |
+| The check of a rewritten row was queued again at its turn. | That is later than PostgreSQL's position, and gave a needless `23503` between two levels of a cascade. |
+| Every level that writes a checked row or its parent's table ran key by key. | Renumbering 10,000 rows with two self references spent the default burst. |
 
 ## Open
 
-Two more testers (models) found three cases in test/bugs/sql. Each needs a statement that writes a child and removes its ancestors through `WITH`.
+PostgreSQL queues the check of a rewritten row with the rewriting action, and gives `23503` if the parent is missing then. Here a later action can still delete or repair that row, so the statement succeeds, with no orphan
+(the expected failure test/bugs/sql/cascade_deletes_rewritten_row_before_parent_check). Likewise, PostgreSQL checks at once that `SET DEFAULT` has not assigned the removed key, and here a later action can delete that row first.
 
-| Case | Result |
-| --- | --- |
-| second_cascade_level_cancels_parent_check | The original fault, if only a cascade deletes the parent. 063643c6 has it too. |
-| parent_check_precedes_earlier_cascade, parent_check_survives_earlier_set_null | A needless `23503` for a row that another key's earlier action deletes or rewrites. These come from the fix, which stays because the old fault deleted rows. |
-
-**Attempt, undone.** 8692305b ran another foreign key's earlier actions before the check. Actions are grouped by foreign key, so a later one overtook a `NO ACTION` check (later_cascade_runs_with_earlier_one_before_parent_check).
-What remains to try is to split the groups at each check whose parent a cascade can reach.
+Grouping by foreign key also orders the next level differently from PostgreSQL, which gave a needless `23503` for 2 of 28,200 random statements, also before this fix.
+Checking every rewritten row again, as PostgreSQL does, would expose more statements to that order.

@@ -2,12 +2,14 @@
 
 **Found by** an independent tester (a model).
 
-**How it shows.** `EXECUTE 'CALL p(NULL)' INTO` a record gives the fields of the procedure's only output parameter. PostgreSQL gives one column of the row type. 063643c6 has the bug too.
+**How it showed.** `EXECUTE 'CALL p(NULL)' INTO` a record gave the fields of the procedure's only output parameter. PostgreSQL gives one column of the row type. 063643c6 has the bug too.
 
-**Cause.** `compileQuery` plans the call in `FROM`, without the rule of `CompileCall` for that case. A static `CALL` depends on that plan.
+**Cause.** `compileQuery` planned the call in `FROM`, without the rule of `CompileCall` for that case. A static `CALL` depends on that plan.
 
-**Open.** No fix has been tried.
+Any `CALL` flattened an anonymous record in a polymorphic output in the same way, because that rule took it for several outputs.
 
-Any `CALL` flattens an anonymous record in a polymorphic output in the same way.
+**Fix.** The rule counts the output parameters (`compileOutputs`), and `EXECUTE` and loops share it. A static `CALL` keeps its plan.
 
-**Tests.** The expected failures test/bugs/sql/dynamic_call_flattens_composite_output and call_flattens_anonymous_record_output.
+**Cost.** `EXECUTE 'CALL ...' INTO` a variable of that row type now fails, as in PostgreSQL.
+
+**Tests.** `TestSQL/plpgsql/composite_outputs`, test/bugs/sql/dynamic_call_flattens_composite_output and call_flattens_anonymous_record_output.

@@ -13,6 +13,7 @@
 | cursor_over_sql_function_keeps_role | The rows that a policy shows to the previous role | An inlinable function's result was buffered at the first `FETCH`. | Its rows are streamed. |
 | cursor_loses_rows_after_setting_change, for_loop_loses_rows_after_setting_change | The rows of neither tenant | Storage tested the first value of a stable filter, and the query node the current one. | The scan reads again from its last key once that value changes (`scanPosition`), and then leaves the test to the query node. A correlated scan leaves such tests to the query node. |
 | sorted_routine_cursor_reevaluates_select_list (a regression) | Later rows used the loop's time zone | The select list was above the sort. | Built-in and inlinable calls are evaluated before the first row, if the first key is a column whose order no index has. |
+| routine_cursor_sorted_by_expression_reevaluates_select_list (a regression) | The same | That rule knew only columns. | It covers aggregates, window functions and expressions over columns that no expression index reads (`TestSQL/plpgsql/cursors_sorted_by_expression`). |
 | cursor_ignores_implicit_setting_reads | Text in an earlier `IntervalStyle`, precision or path | The watch knew no casts to text. | It records them. |
 
 A comparison with PostgreSQL, and the plans' code, showed three siblings. A locking query, a join or a correlated subquery reads a batch of rows ahead, which lost all later rows if both tables had a policy. It gives `0A000` once the batch's last row fails its filter (`readAheadCheck`).
@@ -48,11 +49,12 @@ An independent tester (a model) found eight regressions in the first version, fb
 | Each change of a stable value discarded the scan's batch. | A loop that set each row's time zone spent it too (sql/loop_that_sets_time_zone_exceeds_budget). |
 | Every sort evaluated its select list first. | A row that is never fetched gave an error (sql/sorted_loop_evaluates_rows_beyond_limit). |
 | A locking query then had the check of a join. | A loop that set the time zone got `0A000`, and a cursor returned the previous tenant's rows before a shared one (sql/locking_loop_that_sets_time_zone_gives_0A000, roles/locking_cursor_returns_rows_of_previous_tenant). Its batches now start at one row, stay so after a change, and every pending row is tested. |
-| Any index on the first sort key then counted as an order. | It included hash indexes and the wrong position of nulls (sql/sorted_cursor_with_unusable_index_reevaluates_select_list), and missed expressions and groups (sql/cursor_in_expression_index_order_evaluates_all_rows). Only a sort by an unindexed column evaluates early now. |
+| Any index on the first sort key then counted as an order. | It included hash indexes and the wrong position of nulls (sql/sorted_cursor_with_unusable_index_reevaluates_select_list), and missed expressions and groups (sql/cursor_in_expression_index_order_evaluates_all_rows). A sort evaluates early only if no index can have its order. |
 
 ## Open
 
 The first two attempts leave sql/routine_cursor_keeps_state_of_open, the `pg_settings` scenario of cursor_ignores_implicit_setting_reads, and catalog_cursor_loop_refuses_role_and_ddl.
 sql/join_loop_that_sets_time_zone_gives_0A000 is a regression from `readAheadCheck`. That stays, because without it a join returns the previous tenant's rows.
 
-A sort by an expression or an aggregate still evaluates its select list at each `FETCH`, which 063643c6 did not (sql/routine_cursor_sorted_by_expression_reevaluates_select_list).
+A join omits the rows that it has rejected ahead, and returns an outdated row if the batch's last row still passes (sql/started_join_keeps_read_ahead_rows).
+Testing every pending row would cost a batch for each row of a loop that changes a setting, and finds no omitted row.
