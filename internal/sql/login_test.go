@@ -24,3 +24,12 @@ func TestLargeCatalogIsReadOnlyAfterThePassword(t *testing.T) {
 	other := sqltest.StartNodeWithOptions(t, node.Cluster, sql.Options{}, pgwire.Options{})
 	require.Equal(t, owner.Run("SELECT 40000"), sqltest.Connect(t, other.GetURL("shop")).Run("SELECT length(get_text_3())"))
 }
+
+func TestDatabaseNamedAfterSystemSchemaCreatesTablesInPublic(t *testing.T) {
+	node := sqltest.StartNode(t)
+	for _, name := range []string{"pg_temp", "pg_catalog", "information_schema", "public"} {
+		url := node.CreateDatabase(name)
+		sqltest.Connect(t, url).Run("CREATE TABLE item (id int PRIMARY KEY); INSERT INTO item VALUES (1)")
+		require.Equal(t, "1", sqltest.Connect(t, url).Run("SELECT id FROM public.item"), name)
+	}
+}

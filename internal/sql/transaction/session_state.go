@@ -146,11 +146,13 @@ func (s *SessionState) applySettings() {
 }
 
 // applySearchPath replaces "$user" only if that schema exists, so that tenants normally have equal search paths.
+// It never names a system schema: a database can have the name pg_temp.
 func (s *SessionState) applySearchPath() {
 	const userSchema = "$user"
 	path, access := s.current.settings.SearchPath, s.environment.Access
 	userName := catalog.RoleNames{Catalog: s.environment.Catalog, DatabaseName: s.database.Name}.GetName(access.RoleOID)
-	if index := slices.Index(path, userSchema); index >= 0 && s.environment.Catalog.FindSchema(userName) != nil {
+	schema := s.environment.Catalog.FindSchema(userName)
+	if index := slices.Index(path, userSchema); index >= 0 && schema != nil && !slices.Contains(catalog.ListSystemSchemas(), schema) {
 		path = slices.Clone(path)
 		path[index] = userName
 	} else if index >= 0 {
