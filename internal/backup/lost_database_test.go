@@ -71,18 +71,24 @@ func TestRepeatedDeletionCoversADatabaseThatARecoveryHasLost(t *testing.T) {
 
 func TestDeletionWithALateClockCoversALostDatabase(t *testing.T) {
 	t.Parallel()
-	f := newFixture(t, fastInterval)
+	f, _ := newSettingFixture(t)
 	var lost pastState
-	f.loseWrites(func() { lost = f.createDatabase("app").commitRows(makeRows(8, 0, 1, "lost")) })
+	f.loseWrites(func() { lost = f.createDatabase("lost").commitRows(makeRows(8, 0, 1, "lost")) })
 	recovery := RangeRecovery{Version: lost.version + kv.Version(time.Hour.Microseconds()), Time: f.GetWallTime().UnixMicro()}
+	writeLateTombstone := func(id kv.Version) {
+		require.NoError(t, f.config.writeTombstone(t.Context(), databaseKey{name: "lost", id: id}, f.GetWallTime().Add(-time.Hour).UnixMicro()))
+	}
+	importedID := recovery.Version + 2
+	writeLateTombstone(importedID)
+	writeLateTombstone(recovery.Version - 1)
 	require.NoError(t, f.config.Store.RecordRangeRecovery(t.Context(), recovery))
+	f.source.Cache.Merge(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion).Merge(clusterconfig.RecoveryState{Version: recovery.Version}.MakeSettings()))
 	for _, testCase := range []struct {
-		deletionVersion kv.Version
-		expectedCount   int
-	}{{recovery.Version - 1, 1}, {recovery.Version + 1, 0}} {
-		key := databaseKey{name: "app", id: testCase.deletionVersion}
-		require.NoError(t, f.config.Store.writeTombstone(t.Context(), key, f.GetWallTime().Add(-time.Hour).UnixMicro()))
-		report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+		deletedID     kv.Version
+		expectedCount int
+	}{{importedID, 1}, {recovery.Version - 1, 1}, {recovery.Version + 1, 0}} {
+		writeLateTombstone(testCase.deletedID)
+		report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}, Name: "lost"}.Run(t.Context())
 		require.NoError(t, err)
 		require.Equal(t, testCase.expectedCount, report.RestoredCount)
 		require.Len(t, report.Failures, 1-testCase.expectedCount)

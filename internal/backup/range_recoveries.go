@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"fmt"
-	"slices"
 	"strconv"
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
@@ -40,20 +39,12 @@ func (s *Store) ListRangeRecoveries(ctx context.Context) (recoveries []RangeReco
 	return recoveries, err
 }
 
-// findUnrecordedRecovery returns the version of the cluster's last forced recovery if that ran without this store, or else zero.
-func (s *Store) findUnrecordedRecovery(ctx context.Context) (kv.Version, error) {
+// getLastRecoveryVersion includes a forced recovery that ran without the store. It is zero before clusterconfig.TombstoneRecoveryVersion.
+func (s *Store) getLastRecoveryVersion() kv.Version {
 	if s.cluster == nil || !s.cluster.source.Cache.IsActive(clusterconfig.TombstoneRecoveryVersion) {
-		return 0, nil
+		return 0
 	}
-	version := clusterconfig.RecoveryKey.Get(s.cluster.source.Cache.GetSettings()).Version
-	if version == 0 {
-		return 0, nil
-	}
-	recoveries, err := s.ListRangeRecoveries(ctx)
-	if err != nil || slices.ContainsFunc(recoveries, func(recovery RangeRecovery) bool { return recovery.Version == version }) {
-		return 0, err
-	}
-	return version, nil
+	return clusterconfig.RecoveryKey.Get(s.cluster.source.Cache.GetSettings()).Version
 }
 
 // checkNoLostCommits returns kv.ErrHistoryGap if a forced recovery may have lost commits before target, which lies between the

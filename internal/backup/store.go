@@ -32,7 +32,7 @@ import (
 //
 //	deleted/NAME.ID.CLUSTER                   tombstone, forever; storage format 2 has no CLUSTER
 //	deletion-times/NAME.ID.CLUSTER.TIME       when that tombstone was written
-//	deletion-times/NAME.ID.CLUSTER.recovery-V a forced recovery at version V preceded it, and has no RangeRecovery
+//	deletion-times/NAME.ID.CLUSTER.recovery-V a forced recovery at version V preceded it
 //	restores/CLUSTER.TARGET_CLUSTER           a restore of the fleet has started
 //	disks/CLUSTER/NODE                        a storage node's disk version
 //	clusters/CLUSTER/identity/STORE_ID        tells this store from another, or from itself before it was emptied

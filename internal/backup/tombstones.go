@@ -27,8 +27,6 @@ const (
 	unknownClusterMargin = time.Hour
 	// deletedNameMargin covers the skew of clocks for an app that deletes a name just before it creates it.
 	deletedNameMargin = 10 * time.Second
-	// versionClockMargin is how far a cluster's versions may have advanced beyond the wall time since a forced recovery.
-	versionClockMargin = time.Hour
 	// recoverySuffixPrefix precedes tombstone.recoveryVersion in the name of an object.
 	recoverySuffixPrefix = ".recovery-"
 )
@@ -38,7 +36,7 @@ type tombstone struct {
 	database  databaseKey
 	clusterID string
 	writeTime time.Time
-	// recoveryVersion is that of an earlier forced recovery for which the store has no RangeRecovery, or zero.
+	// recoveryVersion is that of the last forced recovery before the first upload of the tombstone, or zero.
 	recoveryVersion kv.Version
 	// isInManifest is set for a record in a log of the store's current identity.
 	isInManifest bool
@@ -53,17 +51,10 @@ func (t tombstone) followsLostDatabase(database *storedDatabase) bool {
 	return t.database.id != database.key.id && t.database.id > database.lastVersion && t.writeTime.UnixMicro() > database.lastTime
 }
 
-// followsRecoveryOf reports whether the ID of t, taken as a version, follows a forced recovery that may have lost database. It ignores
-// writeTime. The ID of an earlier imported database can be among the versions since then too, so it justifies only verdictContested.
+// followsRecoveryOf reports whether t follows a forced recovery that may have lost database. It ignores writeTime. The tombstone of
+// an earlier imported database can be uploaded that late too, so it justifies only verdictContested.
 func (t tombstone) followsRecoveryOf(database *storedDatabase) bool {
-	if t.database.id == database.key.id {
-		return false
-	}
-	return database.lastVersion < min(t.recoveryVersion, t.database.id) || slices.ContainsFunc(database.recoveries, func(recovery RangeRecovery) bool {
-		maxVersion := recovery.Version + kv.Version(max(0, time.Now().Add(versionClockMargin).UnixMicro()-recovery.Time))
-		mayBeLost := database.lastVersion < recovery.Version && recovery.CompleteUntil < database.lastTime
-		return mayBeLost && recovery.Version <= t.database.id && t.database.id <= maxVersion
-	})
+	return t.database.id != database.key.id && database.lastVersion < min(t.recoveryVersion, t.database.id)
 }
 
 func (s *Store) makeTombstoneKey(database databaseKey) string {
@@ -97,19 +88,25 @@ func (c *Config) logChangeIfLive(ctx context.Context, name string) error {
 	return err
 }
 
-// writeTombstone first records tombstone.recoveryVersion, unless the name has a database again, which supersedes every lost one.
+// writeTombstone first records tombstone.recoveryVersion.
 func (c *Config) writeTombstone(ctx context.Context, database databaseKey, deletionTime int64) error {
-	version, err := c.Store.findUnrecordedRecovery(ctx)
-	if err == nil && version != 0 && database.id != 0 {
-		if _, err = c.Client.GetDatabase(ctx, database.name); errors.Is(err, kv.ErrDatabaseNotFound) {
-			name := strings.TrimPrefix(c.Store.makeTombstoneKey(database), tombstonePrefix)
-			err = c.Store.writeMarker(ctx, fmt.Sprintf("%s%s%s%d", deletionTimePrefix, name, recoverySuffixPrefix, version))
-		}
-	}
-	if err != nil {
+	if err := c.recordPrecedingRecovery(ctx, database); err != nil {
 		return err
 	}
 	return c.Store.writeTombstone(ctx, database, deletionTime)
+}
+
+// recordPrecedingRecovery skips an existing tombstone, which may precede the recovery, and a name whose live database supersedes every lost one.
+func (c *Config) recordPrecedingRecovery(ctx context.Context, database databaseKey) error {
+	version, key := c.Store.getLastRecoveryVersion(), c.Store.makeTombstoneKey(database)
+	if version == 0 || database.id == 0 {
+		return nil
+	} else if exists, err := c.Store.hasKey(ctx, key); exists || err != nil {
+		return err
+	} else if _, err := c.Client.GetDatabase(ctx, database.name); !errors.Is(err, kv.ErrDatabaseNotFound) {
+		return err
+	}
+	return c.Store.writeMarker(ctx, fmt.Sprintf("%s%s%s%d", deletionTimePrefix, strings.TrimPrefix(key, tombstonePrefix), recoverySuffixPrefix, version))
 }
 
 // writeTombstone first puts deletionTime in the name of another object, because a copy of the store has new modification times.
