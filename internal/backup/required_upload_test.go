@@ -6,6 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -82,4 +84,30 @@ func TestCancellationConfirmsNoRequiredUpload(t *testing.T) {
 	require.False(t, database.isUploaded(version))
 	require.NoError(t, waitAfterCancellation(kv.ErrStatementTimeout, true))
 	require.True(t, database.isUploaded(version))
+}
+
+func TestRequiredUploadFollowsAFinalizationThatTheCacheLacks(t *testing.T) {
+	t.Parallel()
+	database, cache, isFinalized := newMeasuredDatabase(t), clusterconfig.NewCache(nil), false
+	database.flushChanges()
+	client := kvclient.New(kvclient.Config{
+		Sender: database.Cluster, HashKey: database.GetHashKey(), Settings: cache,
+		FetchSettings: func(context.Context) (clusterconfig.Settings, error) {
+			if !isFinalized {
+				return nil, context.DeadlineExceeded
+			}
+			cache.Merge(clusterconfig.MakeInitialSettings(clusterconfig.RequiredUploadVersion))
+			return cache.GetSettings(), nil
+		},
+	})
+	opened, _, _, err := client.OpenDatabase(t.Context(), database.name, 0)
+	require.NoError(t, err)
+	for _, isFinalized = range []bool{false, true} {
+		txn := opened.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
+		require.NoError(t, txn.Put([]byte(makeKey(8, 0)), []byte("revoked")))
+		txn.RequireUpload()
+		version, err := txn.Commit(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, isFinalized, database.isUploaded(version))
+	}
 }

@@ -60,6 +60,8 @@ type Config struct {
 	Flags message.Flags
 	// Settings defaults to those of clusterconfig.BaseVersion.
 	Settings *clusterconfig.Cache
+	// FetchSettings, if set, adds every acknowledged change to Settings.
+	FetchSettings func(context.Context) (clusterconfig.Settings, error)
 	// OpenCache, if set, returns the read cache of a database that sessions use, or nil.
 	OpenCache func(CacheSource) DatabaseCache
 }

@@ -3,12 +3,16 @@ package kvclient
 import (
 	"context"
 	"errors"
+	"time"
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
+
+// settingsFetchTimeout is about as long as the cached settings take to follow a change by themselves.
+const settingsFetchTimeout = time.Second
 
 // WaitForUpload implements kv.Database.
 func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) error {
@@ -32,15 +36,26 @@ func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) e
 }
 
 // RequireUpload implements kv.Txn.
-func (t *txn) RequireUpload() {
-	t.requiresUpload = t.database.client.config.Settings.IsActive(clusterconfig.RequiredUploadVersion)
+func (t *txn) RequireUpload() { t.requiresUpload = true }
+
+// allowsRequiredUpload fetches the settings, since the cached ones can lack a finalization that has returned.
+func (t *txn) allowsRequiredUpload(ctx context.Context) bool {
+	config := &t.database.client.config
+	if !config.Settings.IsActive(clusterconfig.RequiredUploadVersion) && config.FetchSettings != nil {
+		t.meter.Pause()
+		defer t.meter.Resume()
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), settingsFetchTimeout)
+		defer cancel()
+		_, _ = config.FetchSettings(ctx) // An unavailable system range must fail no commit.
+	}
+	return config.Settings.IsActive(clusterconfig.RequiredUploadVersion)
 }
 
 // takePendingUpload follows a successful commit at version. That is zero without writes, so RequireUpload then covers the schema.
-func (t *txn) takePendingUpload(version kv.Version) kv.PendingUpload {
+func (t *txn) takePendingUpload(ctx context.Context, version kv.Version) kv.PendingUpload {
 	upload := kv.PendingUpload{Version: t.uploadVersion}
 	t.uploadVersion = 0
-	if t.requiresUpload {
+	if t.requiresUpload && t.allowsRequiredUpload(ctx) {
 		return kv.PendingUpload{Version: max(upload.Version, version, t.schemaVersion), IsRequired: true}
 	}
 	return upload

@@ -18,27 +18,16 @@
 
 **Cause.** A tombstone with another ID counted only if its time followed the database's last upload, since the ID of an imported database has no order with the versions.
 
-**Fix.** It also counts, whatever its time, if its ID is among the versions since a recorded recovery that may have lost the database. The restore then fails for that name until `--ignore-deletions-in`.
+An independent tester (a model) showed the same after a recovery without a store, of which the store has no record.
 
-**Cost.** The ID of a deleted imported database can be among those versions by chance. The restore then asks needlessly for a successor of that name which changed shortly before a recovery of another range, and never since.
+**Fix.** In a cluster that has had a recovery, a new tombstone of a name without a database follows an object with the last recovery's version. It then counts, whatever its time, for each database of the name
+whose last version is below both that version and its ID. The restore fails for that name until `--ignore-deletions-in`. This needs cluster version 6.
 
-**Rejected.** No upper bound for the ID: `TestDeletedNameCoversADatabaseThatARecoveryHasLost` showed that needless question for every imported ID above the recovery's version.
+**A failed attempt.** 961d7198 took each ID in the hour above a recorded recovery's version for a later deletion. The ID of an imported predecessor can lie there, so `range recover` reported a saved database as lost.
+Another tester (a model) showed that with test/bugs/backup/recovery_loses_successor_of_imported_database.
 
-**Limits.** From reading the code: the tombstone's time still decides after a rollback. The upper bound assumes that the clock of the restore is less than an hour behind that of the recovery.
+**Cost.** Three more requests for each tombstone after a recovery. A restore asks needlessly for a lost database if the tombstone of its imported predecessor reaches the store only after the recovery.
 
-**Tests.** `TestDeletionWithALateClockCoversALostDatabase`, test/bugs/backup/late_clock_at_deletion_revives_lost_database.
+**Limits.** From reading the code: the tombstone's time still decides after a rollback, before the finalization, and in the second before a query node's settings have the recovery.
 
-## With both
-
-**How it showed.** After a recovery without a store, and with a clock 2 minutes late at the `DELETE`, `backup restore` created the lost database and exited with 0.
-
-**Cause.** The store had no record of that recovery, so only the wall time decided.
-
-**Fix.** If the store lacks the record of the cluster's last recovery, and the name has no database, a tombstone follows an object with that recovery's version. It then counts for each database of the name
-whose last version is below both that version and its ID. No clock takes part. This needs cluster version 6.
-
-**Cost.** In a cluster that has had a recovery, each tombstone takes one more listing, and one more object if the record is missing. A restore can ask needlessly for a lost database whose imported predecessor gets its tombstone again.
-
-**Limit,** as read in the code. The time decides before the finalization, and if the writer's settings do not have the recovery yet.
-
-**Tests.** `TestDeletionWithALateClockFollowsAnUnrecordedRecovery`, test/bugs/backup/late_clock_after_recovery_without_store_revives_database.
+**Tests.** `TestDeletionWithALateClockCoversALostDatabase`, `TestDeletionWithALateClockFollowsAnUnrecordedRecovery`, and in test/bugs/backup, late_clock_at_deletion_revives_lost_database and late_clock_after_recovery_without_store_revives_database.

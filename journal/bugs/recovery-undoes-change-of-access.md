@@ -64,3 +64,15 @@ Any commit that waits for the backup can wait those 2 s longer. A request to the
 With a timeout of 0.5 s, a `REVOKE` took 5.0 s when the store fell silent, and got `40003` after 11 s when its storage node stopped.
 
 **Tests.** `TestCancellationConfirmsNoRequiredUpload`, test/bugs/backup/revocation_with_timeout_precedes_upload.
+
+## Directly after the finalization
+
+An independent tester (a model) of the operator's tools found it.
+
+**Cause.** `upgrade finalize` returns up to a second before the other query nodes have the active version, and a `REVOKE` there did not wait meanwhile.
+
+**Fix.** While its cached version is below 6, a query node fetches the settings from the system range after each such commit.
+
+**Cost.** Before the finalization, one read of the system range for each reduction of access, or 1 s while that range is unavailable. The cached version decides then.
+
+**Tests.** `TestRequiredUploadFollowsAFinalizationThatTheCacheLacks`, test/bugs/backup/revocation_after_finalization_precedes_upload.

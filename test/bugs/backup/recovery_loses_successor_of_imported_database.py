@@ -5,7 +5,7 @@ node exits with 1: database "shop" is lost: a rollback or a forced recovery leav
 
 Promise (docs/operations.md, Recover lost ranges): a database whose backup is newer than the survivor is restored.
 
-Cause: tombstone.followsRecoveryOf takes the imported ID for a version of this cluster. It lies in the hour above the version of the running recovery, so the tombstone
+Cause: tombstone.followsRecoveryOf took the imported ID for a version of this cluster. It lies in the hour above the version of the running recovery, so the tombstone
 counts as a deletion after that recovery, although it precedes both that and the database's creation. CONTROL=1 leaves the source's clocks unchanged.
 """
 import os
