@@ -2,6 +2,7 @@
 import base64
 import glob
 import os
+import pathlib
 
 
 def create_notes(cluster, name, row_count=1000):
@@ -12,6 +13,11 @@ def create_notes(cluster, name, row_count=1000):
         connection.execute("CREATE TABLE note (id int PRIMARY KEY, body text)")
         connection.cursor().executemany("INSERT INTO note VALUES (%s, %s)", enumerate(bodies))
     return bodies
+
+
+def reset_scrub_progress(node):
+    """Makes a stopped node scrub after its restart. One that has run for 10 s has ended its daily pass."""
+    pathlib.Path(node["data_dir"], "store", "scrub-progress").unlink(missing_ok=True)
 
 
 def corrupt_row(node, body):

@@ -12,6 +12,7 @@ import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 
 from cluster import Cluster, is_running, run_case, wait_until
+from corruption import reset_scrub_progress
 from helpers import get_status, stop_node, wait_until_replicated
 
 DATABASE_COUNT, ROW_COUNT = 24, 1500
@@ -52,6 +53,7 @@ def check():
                     wait_until_replicated(cluster)
                     stop_node(cluster, node)
                     flip_bit(node, select_offset)
+                    reset_scrub_progress(node)
                     cluster.restart_node(node)
                 wait_until_replicated(cluster)
                 wait_until(lambda: all(not is_running(node["pid"]) or is_repaired(node) for node in nodes), 60, "both nodes are repaired")

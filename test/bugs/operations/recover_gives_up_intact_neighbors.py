@@ -8,7 +8,7 @@ import os
 import time
 
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
-from corruption import corrupt_row, create_notes
+from corruption import corrupt_row, create_notes, reset_scrub_progress
 from helpers import get_status
 from operator_steps import stop_node, wait_until_leaderless, wait_until_replicated
 from recovery_plan_steps import run_command
@@ -39,6 +39,7 @@ def check():
             cluster.kill_node(node)
         if not IS_CONTROL:
             corrupt_row(survivor, body)
+        reset_scrub_progress(survivor)
         cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
         wait_until(lambda: IS_CONTROL or get_status(cluster).get("corrupt_replica_count"), 60, "detection of the corruption")

@@ -7,7 +7,7 @@ import time
 
 import psycopg
 from cluster import Cluster, IS_CONTROL, run_case
-from corruption import corrupt_row, create_notes
+from corruption import corrupt_row, create_notes, reset_scrub_progress
 from helpers import stop_node, wait_until_replicated
 
 CORRUPT_IDS = (200, 500, 800)
@@ -33,6 +33,7 @@ def check():
         for node, row_id in zip(nodes, CORRUPT_IDS[:2] if IS_CONTROL else CORRUPT_IDS, strict=False):
             corrupt_row(node, bodies[row_id])
         for node in nodes:
+            reset_scrub_progress(node)
             cluster.restart_node(node)
         time.sleep(15)  # The scrubbers start after 10 s.
         if lost_ids := [row_id for row_id in CORRUPT_IDS if read_row(cluster, row_id) != [(bodies[row_id],)]]:

@@ -9,6 +9,7 @@ import time
 
 from backup_helpers import wait_for_upload
 from cluster import Cluster, IS_CONTROL, run_case, wait_until
+from corruption import reset_scrub_progress
 from corruption_steps import corrupt_row
 from operator_steps import stop_node, wait_until_leaderless, wait_until_replicated
 from recovery_plan_steps import create_database, insert_rows, read_digest, run_command
@@ -31,6 +32,7 @@ def check():
         stop_node(cluster, survivor)
         if not IS_CONTROL:
             corrupt_row(survivor, bodies[500])
+        reset_scrub_progress(survivor)
         cluster.restart_node(survivor)
         wait_until_leaderless(cluster)
         wait_until(lambda: IS_CONTROL or cluster.call_admin("GET", "/v1/status")[1].get("corrupt_replica_count"), 60, "detection of the corruption")
