@@ -119,6 +119,7 @@ func (c *cluster) checkRestore(ledgers *ledgerWorkload) {
 	for _, model := range ledgers.listLedgers() {
 		target.checkRestoredLedger(model, restorableTime)
 	}
+	target.checkUnsavedCopies()
 	target.checkConsistency()
 }
 

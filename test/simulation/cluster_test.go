@@ -211,6 +211,8 @@ func (c *cluster) checkConsistency() {
 		for database, err := range c.client.Admin.ListDatabases(ctx) {
 			if err != nil {
 				return err
+			} else if c.hasPartialTransactions[database.Name] {
+				continue
 			}
 			if report, err := c.client.Admin.CheckIndexes(ctx, database.Name); err != nil && !adminapi.HasStatus(err, http.StatusNotFound) {
 				return err

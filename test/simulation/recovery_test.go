@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/workload/client"
 )
@@ -39,17 +40,20 @@ func TestRangeRecovery(t *testing.T) {
 				restorableTime = c.readRestorableTime(restorableTime)
 				c.markSplitLedgers(ledgers, isSplit)
 			})
-			reported := c.recoverRanges()
+			reported, splitNames := c.recoverRanges()
 			// A range with a majority can split until the plan, whose steps keep the bounds.
 			c.markSplitLedgers(ledgers, isSplit)
+			// A database that has merged before the loss gets no exception, unless a survivor has missed that merge.
+			maps.DeleteFunc(isSplit, func(name string, _ bool) bool { return !slices.Contains(splitNames, name) })
 			checkOpenBlocks()
 			for _, lost := range lostNodes {
 				lost.ReplaceDisk(vfs.NewCrashableMem())
 				c.startNode(lost)
 			}
 			c.waitUntilReplicated()
-			c.deleteSuspendedLedgers(ledgers, reported, isSplit, restorableTime)
-			c.checkRecoveredLedgers(ledgers, c.collectUnsavedEntries(reported), isSplit, replicatedTime, restorableTime)
+			entries := c.checkSurvivingRows(ledgers, reported, isSplit)
+			c.deleteSuspendedLedgers(ledgers, reported, entries, isSplit, replicatedTime, restorableTime)
+			c.checkRecoveredLedgers(ledgers, entries, isSplit, replicatedTime, restorableTime)
 		}
 		stopClients := ledgers.startClients()
 		c.injectFaults(10 * time.Second)
@@ -116,8 +120,9 @@ func (c *cluster) markSplitLedgers(ledgers *ledgerWorkload, isSplit map[string]b
 	}
 }
 
-// recoverRanges repeats `baltradb range recover` until every range has a leader, and returns the databases of the reports.
-func (c *cluster) recoverRanges() (reported []adminapi.RecoveredDatabase) {
+// recoverRanges repeats `baltradb range recover` until every range has a leader, and returns the databases of the reports,
+// and those that the plans have recovered in several parts.
+func (c *cluster) recoverRanges() (reported []adminapi.RecoveredDatabase, splitNames []string) {
 	var reportedVersion uint64
 	if earlier, err := c.client.Admin.GetRecovery(context.Background()); err == nil {
 		reportedVersion = earlier.Version
@@ -136,12 +141,17 @@ func (c *cluster) recoverRanges() (reported []adminapi.RecoveredDatabase) {
 		if status, err := c.client.Admin.GetRecovery(ctx); err == nil && !status.Finished {
 			return fmt.Errorf("the plan has not finished: %s", status.LastError)
 		} else if err == nil && status.Version > reportedVersion {
-			c.logger.Info("a recovery has finished", "databases", fmt.Sprintf("%+v", status.Databases), "defects", status.BackupDefects)
+			names, err := c.listSplitDatabases(ctx)
+			if err != nil {
+				return err
+			}
+			splitNames = append(splitNames, names...)
+			c.logger.Info("a recovery has finished", "split_databases", names, "databases", fmt.Sprintf("%+v", status.Databases), "defects", status.BackupDefects)
 			reported, reportedVersion = append(reported, status.Databases...), status.Version
 		}
 		return lastError
 	})
-	return reported
+	return reported, splitNames
 }
 
 // readRestorableTime returns restorable_through, or its earlier value while it is unknown.
@@ -153,9 +163,92 @@ func (c *cluster) readRestorableTime(earlier time.Time) time.Time {
 	return *status.RestorableThrough
 }
 
+// listSplitDatabases returns the databases that the last plan recovers in several parts.
+func (c *cluster) listSplitDatabases(ctx context.Context) ([]string, error) {
+	connection, err := control.Connect(ctx, c.makeControlConfig(c.clientProcess, c.logger))
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	status, err := connection.GetRecovery(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return status.Plan.ListSplitDatabases(), nil
+}
+
+// checkSurvivingRows reads the suspended databases and the unsaved copies, and returns their entries by the name of the recovered database.
+// Only those of a split database may hold parts of transactions, and none may hold a token that its ledger has not written.
+func (c *cluster) checkSurvivingRows(ledgers *ledgerWorkload, reported []adminapi.RecoveredDatabase, isSplit map[string]bool) map[string]content {
+	entries := map[string]content{}
+	for _, database := range reported {
+		if database.CopyName == "" && database.Outcome != "suspended" {
+			continue
+		}
+		name := cmp.Or(database.CopyName, database.Name)
+		entries[database.Name] = c.fetchEntries(name)
+		c.hasPartialTransactions[name] = isSplit[database.Name] || c.hasPartialTransactions[database.Name]
+		if database.CopyName != "" {
+			c.unsavedCopies[name] = entries[database.Name]
+		}
+		for _, model := range ledgers.listLedgers() {
+			if model.name == database.Name && isSplit[model.name] {
+				c.requireWrittenTokens(name, entries[model.name], model)
+			} else if model.name == database.Name {
+				c.requireContent("database "+name, c.fetchContent(name), model.states)
+			}
+		}
+	}
+	if len(entries) > 0 {
+		c.checkConsistency()
+	}
+	return entries
+}
+
+func (c *cluster) requireWrittenTokens(name string, entries content, model *ledger) {
+	for token := range strings.FieldsSeq(string(entries)) {
+		if !slices.ContainsFunc(model.states, func(written state) bool { return slices.Contains(strings.Fields(string(written.content)), token) }) {
+			c.reportViolation("database %s has the token %s, which ledger %s has not written", name, token, model.name)
+		}
+	}
+}
+
+// fetchEntries ends the suspension of a database, and returns the tokens in its table entries.
+func (c *cluster) fetchEntries(name string) (entries content) {
+	c.retryUntilSuccess("a read of database "+name, func(ctx context.Context) error {
+		settings := adminapi.DatabaseSettings{Password: new(c.client.Admin.DerivePassword(name)), Suspended: new(false)}
+		if _, err := c.client.Admin.UpdateDatabase(ctx, name, settings); err != nil {
+			return err
+		}
+		connection, err := c.client.Connect(ctx, name)
+		if err != nil {
+			return err
+		}
+		defer connection.Close()
+		rows, err := connection.Query("SELECT coalesce(string_agg(token::text, ' ' ORDER BY position), '') FROM entries")
+		if err == nil {
+			entries = content(rows[0][0])
+		} else if client.GetSQLState(err) == sqlstate.UndefinedTable {
+			return nil
+		}
+		return err
+	})
+	return entries
+}
+
+// checkUnsavedCopies requires that later recoveries, faults and restores have not changed the copies.
+func (c *cluster) checkUnsavedCopies() {
+	for name, expected := range c.unsavedCopies {
+		c.requireContent("database "+name, c.fetchEntries(name), []state{{content: expected, startTime: c.startTime}})
+	}
+}
+
 // deleteSuspendedLedgers accepts a suspension only for a database of several ranges without an upload: it was created after
-// restorableTime, and no request on it has waited for the backup store. Its rows may hold parts of transactions, so it is deleted.
-func (c *cluster) deleteSuspendedLedgers(ledgers *ledgerWorkload, reported []adminapi.RecoveredDatabase, isSplit map[string]bool, restorableTime time.Time) {
+// restorableTime, and no request on it has waited for the backup store. It must have the tokens of replicatedTime. No client can continue
+// with parts of transactions, so it is then deleted.
+func (c *cluster) deleteSuspendedLedgers(ledgers *ledgerWorkload, reported []adminapi.RecoveredDatabase, entries map[string]content, isSplit map[string]bool,
+	replicatedTime, restorableTime time.Time,
+) {
 	for _, model := range ledgers.listLedgers() {
 		index := slices.IndexFunc(reported, func(database adminapi.RecoveredDatabase) bool {
 			return database.Name == model.name && database.Outcome == "suspended"
@@ -167,39 +260,14 @@ func (c *cluster) deleteSuspendedLedgers(ledgers *ledgerWorkload, reported []adm
 		} else if savedIndex := max(model.uploadedIndex, model.findAcknowledgedIndex(restorableTime)); model.states[savedIndex].content != noDatabase {
 			c.reportViolation("the recovery has suspended database %s, which had an upload: %s", model.name, reported[index].Reason)
 		}
-		c.requireNoError(c.deleteLedger(model), "delete the suspended database "+model.name)
-	}
-}
-
-// collectUnsavedEntries returns the tokens in the table entries of each NAME-unsaved-* database, by NAME. It deletes those databases, since
-// they may hold parts of transactions.
-func (c *cluster) collectUnsavedEntries(reported []adminapi.RecoveredDatabase) map[string]content {
-	entries := map[string]content{}
-	for _, database := range reported {
-		if database.CopyName == "" {
-			continue
+		replicated := model.states[max(model.deletionIndex, model.findAcknowledgedIndex(replicatedTime))].content
+		if replicated != noDatabase && replicated != noTables && !strings.HasPrefix(string(entries[model.name]), string(replicated)) {
+			c.reportViolation("the suspended database %s has %v, expected at least %v", model.name, entries[model.name], replicated)
 		}
-		c.retryUntilSuccess("a read of database "+database.CopyName, func(ctx context.Context) error {
-			settings := adminapi.DatabaseSettings{Password: new(c.client.Admin.DerivePassword(database.CopyName)), Suspended: new(false)}
-			if _, err := c.client.Admin.UpdateDatabase(ctx, database.CopyName, settings); err != nil {
-				return err
-			}
-			connection, err := c.client.Connect(ctx, database.CopyName)
-			if err != nil {
-				return err
-			}
-			defer connection.Close()
-			rows, err := connection.Query("SELECT string_agg(token::text, ' ' ORDER BY position) FROM entries")
-			if err == nil {
-				entries[database.Name] = content(rows[0][0])
-			} else if client.GetSQLState(err) == sqlstate.UndefinedTable {
-				return nil
-			}
-			return err
-		})
-		c.retryUntilSuccess("the deletion of database "+database.CopyName, func(ctx context.Context) error { return c.client.DeleteDatabase(ctx, database.CopyName) })
+		c.requireNoError(c.deleteLedger(model), "delete the suspended database "+model.name)
+		delete(c.hasPartialTransactions, model.name)
+		delete(entries, model.name)
 	}
-	return entries
 }
 
 // checkRecoveredLedgers allows each database to lose the changes after replicatedTime, except its deletion. It may return to its backup

@@ -130,10 +130,14 @@ type simulation struct {
 	// clientProcess opens the connections of applications and operators. No fault affects it.
 	clientProcess *machine.Process
 	objectStore   *objectStore
+	// unsavedCopies has the entries of each NAME-unsaved-* database of a recovery.
+	unsavedCopies map[string]content
+	// hasPartialTransactions is set for the suspended databases and unsaved copies that a recovery has made of several ranges.
+	hasPartialTransactions map[string]bool
 }
 
 func newSimulation(seed uint64) *simulation {
-	s := &simulation{seed: seed, startTime: time.Now()}
+	s := &simulation{seed: seed, startTime: time.Now(), unsavedCopies: map[string]content{}, hasPartialTransactions: map[string]bool{}}
 	s.random, s.logger = s.makeRandom("scenario"), s.makeLogger("simulation")
 	delay := chooseOne(s.random, 50*time.Microsecond, 500*time.Microsecond, 2*time.Millisecond)
 	s.conditions = machine.Conditions{MinDelay: delay, MeanJitter: chooseOne(s.random, 0, delay/4, delay)}

@@ -47,7 +47,7 @@ func (s *simulation) recoverAfterStoreChange(expectedOutcome string, refusedKeyP
 	}
 	s.objectStore.setFaults(objectStoreFaults{})
 	c.startNode(survivor)
-	if reported := c.recoverRanges(); len(reported) != 1 || reported[0].Outcome != expectedOutcome {
+	if reported, _ := c.recoverRanges(); len(reported) != 1 || reported[0].Outcome != expectedOutcome {
 		c.reportViolation("the report has %+v, expected one database with the outcome %q", reported, expectedOutcome)
 	}
 	return c
