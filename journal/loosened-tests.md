@@ -51,6 +51,18 @@ Another model, which had written none of these changes, judged each by its promi
 
 No other test has lost an assertion or gained a wider limit since `4104b03`.
 
+## After `063643c6`
+
+| Test | Finding | Outcome |
+| --- | --- | --- |
+| The random corruption tests | A wider expected failure, omitted requests, spared blocks, and a check that started repairs | [Restored](bugs/lagging-replica-cannot-repair.md). |
+| `TestRangeRecovery` | It deleted suspended databases and unsaved copies before its checks, and excused a database that had merged. | It [checks both](bugs/range-recovery-test-refuses-suspension.md), except for the parts of transactions that docs/operations.md allows. |
+| containment/huge_writers_starve_neighbor | A burst of 150,000 | Restored. |
+| operations/large_image_never_uploads | The clone had 180 s in place of 60. | It must be visible within 60 s, and answer within the documented 120 s from then. |
+| backup/three_nodes_keep_former_store | With a paused majority of the system range, the change ran after the pause. | After the refusal, another node is paused in place of one replica, so every change ends with three paused nodes. |
+| replication/replaced_member_removes_only_copy, interrupted_recovery_hides_merged_range and the cases of unsplit_survivor_steps.py | `skip_restore` replaced the default recovery. | They run both. survivor_removes_only_copy_of_left_side found no suitable placement in its 20 attempts in 1 of 2 runs. |
+| `TestDroppedHistoryRejectsOldSnapshots` | It uses the slow clock. | Kept. Without the checks of the history floor, both forms failed 30 of 30 runs. |
+
 ## Cases that CI does not run
 
 Each of these tests failed with its fix removed or at the commit before it. The first five are new.

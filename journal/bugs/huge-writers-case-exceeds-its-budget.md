@@ -7,5 +7,5 @@
 **Cause.** The case assumed that the default burst of 100,000 request units covers 16 writes of 4.5 MB. Each costs about 8,400, so it passed only if the writers delayed the neighbor enough for a refill.
 Its control, without any writer, failed in the same way on 808e25a9 and 063643c6.
 
-**Fix.** The neighbor has a burst of 150,000. It repeats the default autoscaling fields, which `burst_ru` alone sets to zero.
-The workload and the bound of 5 s per update are unchanged. The case and its control then passed once each.
+**Outcome.** The neighbor had a burst of 150,000 for a while, which a review found to be weaker than the default budget. The case has its form of 063643c6 again.
+On three cores it passed 2 of 2 runs, and its control 5 of 5. That control failed with the binary of 063643c6 at its last update, so its margin is small.

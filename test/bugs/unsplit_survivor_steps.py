@@ -27,7 +27,7 @@ def start_new_node(cluster, index):
     return node
 
 
-def try_recovery(range_index, restart_delay):
+def try_recovery(range_index, restart_delay, skips_restore):
     with Cluster("--query-nodes", "1", "--ranges-per-node=-1", "--placement-interval", "200ms", "--dead-node-timeout", "1h") as cluster:
 
         def list_live_node_ids():
@@ -66,19 +66,26 @@ def try_recovery(range_index, restart_delay):
         time.sleep(restart_delay)
         cluster.restart_node(survivor, replace_flag(survivor["command"], "--join", ",".join(node["address"] for node in new_nodes)))
         time.sleep(15)
-        status, body = cluster.call_admin("POST", f"/v1/ranges/{lost_range['range_id']}/recover", {"accept_data_loss": True, "skip_restore": True})
+        status, body = cluster.call_admin("POST", f"/v1/ranges/{lost_range['range_id']}/recover", {"accept_data_loss": True, "skip_restore": skips_restore})
         if status != 200:
             print(*(line for line in read_restart_log(cluster, survivor).splitlines() if "removing a replica" in line), sep="\n")
             return f"the recovery of range {lost_range['range_id']} got {status}, expected 200: {body['detail']}"
         if cluster.call_admin("GET", f"/v1/databases/{lost_name}")[0] != 200:
-            return f"the recovery without a restore lacks the database {lost_name}, of which the survivor had the only copy"
+            return f"the recovery with skip_restore={skips_restore} lacks the database {lost_name}, of which the survivor had the only copy"
+
+
+def retry_recovery(range_index, restart_delay, skips_restore):
+    for _ in range(MAX_ATTEMPT_COUNT - 1):
+        try:
+            return try_recovery(range_index, restart_delay, skips_restore)
+        except UnsuitablePlacementError:
+            print("repeating with a new cluster")
+    return try_recovery(range_index, restart_delay, skips_restore)
 
 
 def check_recovery(range_index, restart_delay):
-    """Returns a violation or None. range_index selects the lost range, and the survivor starts restart_delay seconds after the loss."""
-    for _ in range(MAX_ATTEMPT_COUNT - 1):
-        try:
-            return try_recovery(range_index, restart_delay)
-        except UnsuitablePlacementError:
-            print("repeating with a new cluster")
-    return try_recovery(range_index, restart_delay)
+    """Returns a violation or None. range_index selects the lost range, and the survivor starts restart_delay seconds after the loss.
+
+    One run has the default recovery. The other sets skip_restore, since a restore hides the loss of the survivor's copy.
+    """
+    return retry_recovery(range_index, restart_delay, skips_restore=False) or retry_recovery(range_index, restart_delay, skips_restore=True)

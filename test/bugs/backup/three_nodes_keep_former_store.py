@@ -1,8 +1,9 @@
 """Promise (docs/backup.md): `backup restore` exits with 0 only if every live database has returned.
 
 Three of seven storage nodes are paused during `backup set-store`, and all keep the former --backup-url. Each database then commits, and the cluster is lost 11 s later.
-One run pauses every third node, whatever its replicas, and one pauses two of the system range's five replicas and another node.
-The change must end during the pause, unless that includes a majority of the system range. CONTROL=1 pauses no node.
+One run pauses every third node, whatever its replicas, and one pauses three of the system range's five replicas.
+Without that range's majority, the change must fail, and a node outside the range is then paused in place of one replica.
+The change must end while three nodes are paused. A third run starts with such a minority. CONTROL=1 pauses no node.
 """
 import signal
 import tempfile
@@ -20,6 +21,10 @@ NAMES = [f"shop{index}" for index in range(48)]
 
 def select_every_third_node(nodes: list[dict], _system_node_ids: list[int]) -> list[dict]:
     return nodes[::3]
+
+
+def select_system_majority(nodes: list[dict], system_node_ids: list[int]) -> list[dict]:
+    return [node for node in nodes if node["node_id"] in system_node_ids][:3]
 
 
 def select_system_minority(nodes: list[dict], system_node_ids: list[int]) -> list[dict]:
@@ -40,14 +45,16 @@ def check_change(select_paused_nodes: Callable[[list[dict], list[int]], list[dic
             has_majority = 2 * sum(node["node_id"] in system_node_ids for node in paused_nodes) < len(system_node_ids)
             for node in paused_nodes:
                 cluster.signal_node(node, signal.SIGSTOP)
-            if has_majority:
-                wait_until(lambda: set_store(cluster, new_store, check=False) == 0, 90, "the change of the store")
-            elif set_store(cluster, new_store, check=False) == 0:
-                return "`backup set-store` exits with 0 without a majority of the system range"
+            if not has_majority:
+                if set_store(cluster, new_store, check=False) == 0:
+                    return "`backup set-store` exits with 0 without a majority of the system range"
+                replacement = next(node for node in cluster.get_nodes("storage") if node["node_id"] not in system_node_ids)
+                cluster.signal_node(replacement, signal.SIGSTOP)
+                cluster.signal_node(paused_nodes[0], signal.SIGCONT)
+                paused_nodes[0] = replacement
+            wait_until(lambda: set_store(cluster, new_store, check=False) == 0, 90, "the change of the store")
             for node in paused_nodes:
                 cluster.signal_node(node, signal.SIGCONT)
-            if not has_majority:
-                wait_until(lambda: set_store(cluster, new_store, check=False) == 0, 90, "the change of the store after the pause")
             for name in NAMES:
                 cluster.connect(name).execute("CREATE TABLE item AS SELECT 1 AS id")
             time.sleep(11)
@@ -60,4 +67,4 @@ def check_change(select_paused_nodes: Callable[[list[dict], list[int]], list[dic
     return None
 
 
-run_case(lambda: check_change(select_every_third_node) or check_change(select_system_minority))
+run_case(lambda: check_change(select_every_third_node) or check_change(select_system_majority) or check_change(select_system_minority))

@@ -1,6 +1,6 @@
 """Promise: a database under its budget is served whatever its neighbors do.
 
-Four databases each insert rows of 9 MB through four connections. A neighbor on the default rate, with one connection, updates
+Four databases each insert rows of 9 MB through four connections. A neighbor on the default budget, with one connection, updates
 a document of 4.5 MB 15 times, which its burst covers. Each update must succeed within 5 s. The control's writers are idle.
 """
 import contextlib
@@ -12,9 +12,6 @@ import psycopg
 from cluster import Cluster, IS_CONTROL, run_case
 
 WRITER_COUNT, CONNECTION_COUNT, UPDATE_COUNT, MAX_SECONDS = 4, 0 if IS_CONTROL else 4, 15, 5
-# Each of the 16 writes of the document costs about 8,400 request units, so the default burst of 100,000 does not cover them.
-# A request that sets burst_ru alone turns autoscaling off, so the budget repeats the defaults of its two fields.
-BUDGET = {"burst_ru": 150_000, "max_ru_per_second": 200_000, "autoscale_ru_per_day": 500_000_000}
 
 
 def insert_rows(connection, stop_event):
@@ -26,7 +23,7 @@ def insert_rows(connection, stop_event):
 
 def check():
     with Cluster("--query-nodes", "2", "--storage-nodes", "1") as cluster:
-        cluster.create_database("neighbor", budget=BUDGET)
+        cluster.create_database("neighbor", budget={})
         neighbor, stop_event, outcomes = cluster.connect("neighbor", 1), threading.Event(), []
         neighbor.execute("CREATE TABLE document (id int PRIMARY KEY, body text); INSERT INTO document VALUES (1, repeat('x', 4500000))")
         for index in range(WRITER_COUNT):

@@ -2,14 +2,32 @@
 
 A clone of 100 MB on a link of 100 kB/s stands for one of 10 GB at 10 MB/s. CONTROL=1 clones 30 MB on the same link.
 """
+import concurrent.futures
 import os
 import time
 
 from backup_helpers import Minio, get_backup_metrics, run_restore, wait_for_upload
-from cluster import BASE_PORT, IS_CONTROL, LARGE_BUDGET, PASSWORD, Cluster, run_case
+from cluster import BASE_PORT, IS_CONTROL, LARGE_BUDGET, PASSWORD, Cluster, run_case, wait_until
 from link_limiter import LinkLimiter
 
 SIZE_MB, BYTES_PER_SECOND = 30 if IS_CONTROL else 100, 100_000
+# docs/restore.md limits the wait for the upload to 120 s. RESPONSE_SECONDS covers the delivery of the response.
+MAX_COPY_SECONDS, MAX_UPLOAD_WAIT_SECONDS, RESPONSE_SECONDS = 60, 120, 2
+
+
+def check_clone_request(cluster: Cluster) -> str | None:
+    """Requires a visible clone within MAX_COPY_SECONDS, and the response within MAX_UPLOAD_WAIT_SECONDS from then."""
+    fields = {"name": "shop", "password": PASSWORD, "budget": LARGE_BUDGET, "source": {"database": "source"}}
+    with concurrent.futures.ThreadPoolExecutor() as pool:
+        response = pool.submit(cluster.call_admin, "POST", "/v1/databases", fields, timeout=MAX_COPY_SECONDS + MAX_UPLOAD_WAIT_SECONDS + RESPONSE_SECONDS)
+        wait_until(lambda: response.done() or cluster.call_admin("GET", "/v1/databases/shop")[0] == 200, MAX_COPY_SECONDS, "visibility of the clone")
+        visible_time = time.monotonic()
+        status, body = response.result()
+    wait_seconds = time.monotonic() - visible_time
+    print(f"the request waited {wait_seconds:.1f} s for the upload", flush=True)
+    if status != 201 or wait_seconds > MAX_UPLOAD_WAIT_SECONDS + RESPONSE_SECONDS:
+        return f"the clone got {status} after a wait of {wait_seconds:.0f} s, expected 201 within {MAX_UPLOAD_WAIT_SECONDS} s: {body}"
+    return None
 
 
 def check():
@@ -23,11 +41,10 @@ def check():
             wait_for_upload(cluster)
             cluster.call_admin("POST", "/v1/databases/source/snapshots", {})
             link.bytes_per_second = BYTES_PER_SECOND
-            # The request waits up to 120 s for the upload of the image, which counts toward the allowed time.
+            # The request's wait for the upload of the image counts toward the time that the image is allowed.
             start_time = time.monotonic()
-            status, body = cluster.call_admin("POST", "/v1/databases", {"name": "shop", "password": PASSWORD, "budget": LARGE_BUDGET, "source": {"database": "source"}}, timeout=180)
-            if status != 201:
-                return f"the clone got {status}: {body}"
+            if violation := check_clone_request(cluster):
+                return violation
             cluster.call_admin("DELETE", "/v1/databases/source")
             transfer_seconds, start_bytes = SIZE_MB * 1e6 / BYTES_PER_SECOND, link.forwarded_bytes
             time.sleep(1.4 * transfer_seconds - (time.monotonic() - start_time))

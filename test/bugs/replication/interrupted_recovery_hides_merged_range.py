@@ -1,10 +1,12 @@
 """Promise (docs/operations.md): `range list --unavailable` lists what `range recover` needs, and a survivor that has missed a merge supplies its parts.
 
 A node is down while its ranges merge and then move. The merged range loses all three replicas. The client of `range recover` disconnects after the first
-part. Repeating the documented steps 10 s later must recover the other parts. CONTROL=1 waits for the response.
+part. Repeating the documented steps 10 s later must recover the other parts. One run has the default recovery, and one sets skip_restore.
+CONTROL=1 waits for the response.
 """
 
 import http.client
+import json
 import time
 import urllib.parse
 
@@ -16,7 +18,7 @@ from unsplit_survivor_steps import start_new_node
 NAMES = [f"shop{index}" for index in range(4)]
 
 
-def check():
+def check_recovery(skips_restore):
     flags = ("--query-nodes", "1", "--node-cpus", "1", "--ranges-per-node=-1", "--placement-interval", "200ms", "--dead-node-timeout", "1h")
     with Cluster(*flags, "--merge-delay", "4s") as cluster:
         wait_until_replicated(cluster)
@@ -46,7 +48,7 @@ def check():
         cluster.restart_node(survivor, replace_flag(survivor["command"], "--join", ",".join(node["address"] for node in new_nodes)))
         time.sleep(15)
         connection = http.client.HTTPConnection(urllib.parse.urlsplit(cluster.info["admin_urls"][0]).netloc)
-        connection.request("POST", f"/v1/ranges/{lost_range['range_id']}/recover", '{"accept_data_loss": true, "skip_restore": true}',
+        connection.request("POST", f"/v1/ranges/{lost_range['range_id']}/recover", json.dumps({"accept_data_loss": True, "skip_restore": skips_restore}),
                            {"Authorization": "Bearer " + cluster.info["admin_token"], "Content-Type": "application/json"})
         wait_until(lambda: "recovered a range" in read_restart_log(cluster, survivor), 30, "recovery of the first part")
         if IS_CONTROL:
@@ -54,7 +56,7 @@ def check():
         connection.close()
         for _ in range(2):
             time.sleep(10)
-            recover_unavailable_ranges(cluster, skips_restore=True)
+            recover_unavailable_ranges(cluster, skips_restore)
         print("statuses by former range ID:", {
             range_id: cluster.call_admin("POST", f"/v1/ranges/{range_id}/recover", {"accept_data_loss": True})[0] for range_id in former_range_ids})
         print("leaders by range ID:", {listed["range_id"]: listed["leader_node_id"] for listed in list_ranges(cluster)})
@@ -63,8 +65,8 @@ def check():
             return f"unavailable_database_share is {share:.2f}, but no range is listed as unavailable, and no former range ID recovers those keys"
         for name in NAMES:
             if cluster.call_admin("GET", f"/v1/databases/{name}")[0] != 200 or cluster.connect(name).execute("TABLE item").fetchall() != [(1,)]:
-                return f"the recovery without a restore lacks the row of the database {name}"
+                return f"the recovery with skip_restore={skips_restore} lacks the row of the database {name}"
     return None
 
 
-run_case(check)
+run_case(lambda: check_recovery(skips_restore=False) or check_recovery(skips_restore=True))

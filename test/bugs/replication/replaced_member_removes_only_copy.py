@@ -1,8 +1,8 @@
 """Promise (docs/operations.md): a node that was down while a range moved away keeps its replica while the new ones do not answer.
 
-A range moves away from a node that is down, and then loses all three replicas. The node returns with the only copy, which a recovery without a
-restore must use. If an earlier `range recover` has declared the node lost, its data must be in `stale-*`, and the backup supplies the rows.
-CONTROL=1 leaves out that second run.
+A range moves away from a node that is down, and then loses all three replicas. The node returns with the only copy, which a recovery must use, with
+and without skip_restore. If an earlier `range recover` has declared the node lost, its data must be in `stale-*`, and the backup supplies the rows.
+CONTROL=1 leaves out that third run.
 """
 
 import glob
@@ -16,7 +16,7 @@ from unsplit_survivor_steps import start_new_node
 NAMES = [f"shop{index}" for index in range(10)]
 
 
-def check_returning_node(is_declared_lost):
+def check_returning_node(is_declared_lost, skips_restore):
     flags = ("--query-nodes", "1", "--node-cpus", "1", "--ranges-per-node=-1", "--placement-interval", "200ms", "--dead-node-timeout", "1h", "--merge-delay", "1h")
     with Cluster(*flags) as cluster:
         wait_until_replicated(cluster)
@@ -50,16 +50,21 @@ def check_returning_node(is_declared_lost):
         cluster.restart_node(survivor, replace_flag(survivor["command"], "--join", ",".join(node["address"] for node in new_nodes)))
         time.sleep(15)
         range_id = ranges[lost_name]["range_id"]
-        status, body = cluster.call_admin("POST", f"/v1/ranges/{range_id}/recover", {"accept_data_loss": True, "skip_restore": not is_declared_lost})
+        status, body = cluster.call_admin("POST", f"/v1/ranges/{range_id}/recover", {"accept_data_loss": True, "skip_restore": skips_restore})
         if status != 200:
             assert "no replica of key" in body["detail"], body
             print(*(line for line in read_restart_log(cluster, survivor).splitlines() if "removing a replica" in line), sep="\n")
             return f"the recovery of range {range_id} got {status}, expected 200: {body['detail']}"
         if cluster.call_admin("GET", f"/v1/databases/{lost_name}")[0] != 200 or cluster.connect(lost_name).execute("TABLE item").fetchall() != [(1,)]:
-            return f"the recovery lacks the row of the database {lost_name}"
+            return f"the recovery with skip_restore={skips_restore} lacks the row of the database {lost_name}"
         if is_declared_lost and not glob.glob(survivor["data_dir"] + "/stale-*/store/*"):
             return "the lost node has not kept its data in stale-*"
     return None
 
 
-run_case(lambda: check_returning_node(False) or (None if IS_CONTROL else check_returning_node(True)))
+def check():
+    return (check_returning_node(is_declared_lost=False, skips_restore=False) or check_returning_node(is_declared_lost=False, skips_restore=True)
+            or (None if IS_CONTROL else check_returning_node(is_declared_lost=True, skips_restore=False)))
+
+
+run_case(check)
