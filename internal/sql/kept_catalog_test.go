@@ -89,11 +89,11 @@ func TestRefusedStatementSendsNoNoticeOfRevokedRows(t *testing.T) {
 	}
 }
 
-func TestReadOnlyBlockFollowsAPolicyOnlyIfEarlierResultsHold(t *testing.T) {
+func TestReadOnlyBlockAppliesNoLaterPolicyToItsSnapshot(t *testing.T) {
 	const addPolicy = "ALTER TABLE live ENABLE ROW LEVEL SECURITY; CREATE POLICY first_rows ON live USING (id <= 2);"
 	for _, testCase := range []struct{ setup, firstQuery, change, expected string }{
-		{"", "TABLE other", "DELETE FROM live WHERE id = 1; " + addPolicy, "2"},
-		{"", "TABLE other", "REVOKE SELECT ON other FROM analyst", "100"},
+		{"", "TABLE other", "DELETE FROM live WHERE id = 1; " + addPolicy, "40001"},
+		{"", "TABLE other", "REVOKE SELECT ON other FROM analyst", "42501"},
 		{"", "TABLE other", "CREATE INDEX ON live (n); " + addPolicy, "40001"},
 		{"", "TABLE live", addPolicy, "40001"},
 		{"", "TABLE pg_policy", addPolicy, "40001"},
@@ -161,6 +161,50 @@ func TestReadOnlyBlockComparesAccessOutsideQueriesOfRelations(t *testing.T) {
 			reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; TABLE exposed")
 			owner.Run(testCase.change)
 			require.Equal(t, testCase.expected, reader.TryRun(testCase.query))
+		})
+	}
+}
+
+func TestReadOnlyBlockComparesAccessRules(t *testing.T) {
+	const schema = `; CREATE SCHEMA hidden; GRANT USAGE ON SCHEMA hidden TO analyst; CREATE TYPE hidden.color AS ENUM ('red');
+		CREATE TABLE note AS SELECT generate_series(1, 5) AS tenant; CREATE TABLE member AS SELECT 1 AS tenant_id;
+		CREATE FUNCTION get_inner() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN 1; END';
+		CREATE FUNCTION get_middle() RETURNS int LANGUAGE sql STABLE AS 'SELECT get_inner()';
+		CREATE FUNCTION get_tenant() RETURNS int STABLE RETURN get_middle();
+		ALTER TABLE note ENABLE ROW LEVEL SECURITY;
+		CREATE POLICY own ON note USING (tenant = get_tenant() AND EXISTS (SELECT FROM member WHERE tenant_id = tenant));
+		CREATE VIEW exposed AS SELECT count(*) FROM note WHERE tenant > get_inner(); GRANT SELECT ON note, member, exposed TO analyst;
+		GRANT visitor TO analyst; CREATE POLICY visitors ON note AS RESTRICTIVE USING (pg_has_role('visitor', 'member'));
+		CREATE FUNCTION count_notes() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT count(*) FROM note'`
+	const readNotes, readView, callDefiner = "SELECT count(*) FROM note", "TABLE exposed", "SELECT count_notes()"
+	const innerDefinition = " FUNCTION get_inner() RETURNS int STABLE RETURN 9"
+	for _, testCase := range []struct{ query, change, expected string }{
+		{readNotes, "UPDATE note SET tenant = 6 - tenant; ALTER POLICY own ON note USING (tenant = 5)", "40001"},
+		{readNotes, "CREATE OR REPLACE" + innerDefinition, "40001"},
+		{readNotes, "DROP FUNCTION get_inner CASCADE; CREATE" + innerDefinition, "40001"},
+		{readNotes, "ALTER FUNCTION get_inner RENAME TO get_former; CREATE" + innerDefinition, "40001"},
+		{readNotes, "ALTER FUNCTION get_tenant SET search_path = hidden", "40001"},
+		{readNotes, "ALTER TABLE note RENAME tenant TO former; ALTER TABLE note ADD tenant int; " +
+			"ALTER POLICY own ON note USING (tenant = get_tenant() AND EXISTS (SELECT FROM member WHERE tenant_id = tenant))", "40001"},
+		{readNotes, "REVOKE visitor FROM analyst", "40001"},
+		{readNotes, "CREATE ROLE customer IN ROLE visitor; GRANT customer TO analyst", "1"},
+		{readView, "CREATE OR REPLACE" + innerDefinition, "40001"},
+		{readView, "CREATE OR REPLACE VIEW exposed AS SELECT count(*) FROM note WHERE tenant < get_inner()", "40001"},
+		{callDefiner, "ALTER FUNCTION count_notes SECURITY INVOKER", "40001"},
+		{callDefiner, "GRANT CREATE ON SCHEMA public TO team; ALTER FUNCTION count_notes OWNER TO team", "40001"},
+		{"SELECT 'red'::hidden.color", "REVOKE USAGE ON SCHEMA hidden FROM analyst", "42501"},
+		{"SELECT get_middle()", "CREATE OR REPLACE" + innerDefinition, "1"},
+		{readNotes, "COMMENT ON POLICY own ON note IS 'text'; ALTER POLICY own ON note RENAME TO other; COMMENT ON FUNCTION get_inner IS 'text'", "1"},
+		{readNotes, `ALTER TABLE note RENAME tenant TO "Tenant ID"; ALTER TABLE note RENAME TO memo; ALTER TABLE member RENAME TO person`, "1"},
+		{readNotes, "ALTER FUNCTION get_tenant RENAME TO get_a; ALTER FUNCTION get_middle RENAME TO get_b; GRANT ALL ON FUNCTION get_inner TO team", "1"},
+		{readView, "ALTER TABLE note RENAME tenant TO tenant_id; ALTER TABLE note RENAME TO memo; ALTER TABLE memo ADD body text", "4"},
+	} {
+		t.Run(testCase.change, func(t *testing.T) {
+			t.Parallel()
+			reader, owner := startMigration(t, analystSchema+schema)
+			reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; TABLE other")
+			owner.Run(testCase.change)
+			require.Equal(t, testCase.expected, queryValueOrCode(t, reader, testCase.query))
 		})
 	}
 }

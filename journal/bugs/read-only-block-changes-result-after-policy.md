@@ -1,13 +1,17 @@
-# A `READ ONLY` block changed its result after a new policy
+# A `READ ONLY` block applied a later policy to its snapshot
 
-**Found by** an independent tester (a model) of the [fix for revoked access](read-only-block-keeps-revoked-access.md), which had caused it.
+**Found by** two independent testers (models) of the [fix for revoked access](read-only-block-keeps-revoked-access.md), which had caused it.
 
 **How it showed.** A role's block counted five rows, and then two, because another session had added a policy. PostgreSQL makes the policy wait.
+After a transaction that changed both the rows and the policy, a block returned a row that its role could see in no committed state.
 
-**Cause.** The statement ran again under the latest catalog, although an earlier one had read the table under the old one.
+**Cause.** After a loss of access, the statement ran again under the latest catalog, at the old snapshot.
 
-**Fix.** The block keeps its catalog, and gets `40001` or `42501`, if an earlier statement has read the catalog, or a table with row security whose record or roles have changed (`mayChangeResults`).
+**Failed attempt.** Refusing that only if an earlier statement had read the table left the second symptom.
 
-**Cost.** That error also reaches some blocks whose results would have stayed equal.
+**Fix.** That restart is deleted. The block keeps its catalog, and gets `40001` or `42501`.
 
-**Tests.** `TestReadOnlyBlockFollowsAPolicyOnlyIfEarlierResultsHold` and test/bugs/roles/read_only_block_changes_result_after_policy. One row of `TestReadOnlyBlockObeysLaterReductionsOfAccess` had expected the changed result.
+**Cost.** A block whose first read of a table follows a new policy gets `40001`, where PostgreSQL applies the policy. After a `REVOKE` on a table that it has read, its statements on other tables get `42501` too.
+
+**Tests.** `TestReadOnlyBlockAppliesNoLaterPolicyToItsSnapshot`, test/bugs/roles/read_only_block_changes_result_after_policy and test/bugs/history/read_only_block_applies_new_policy_to_old_rows.
+Two rows of that Go test, one of `TestReadOnlyBlockObeysLaterReductionsOfAccess` and one variant of test/bugs/roles/read_only_block_keeps_revoked_access had expected the restart's result.

@@ -9,9 +9,7 @@
 **Sibling.** A block that has only read and has lost its locks keeps its catalog too.
 
 **Fix.** Each statement of such a block compares the access of its roles, and of the owners of its views and definer functions, with the latest catalog (`checkLatestAccess`). That covers the objects which the block has used so far.
-If some is lost, and only roles and the privileges and policies of relations have changed, a `READ ONLY` block runs the statement again under the latest catalog, at its snapshot,
-unless that could [change an earlier result](read-only-block-changes-result-after-policy.md).
-Otherwise it gets `42501` for a lost privilege or role, and `40001` for a policy. The owner's own statements are exempt, so its dump outlives any DDL.
+If some is lost, it gets `42501` for a privilege or role, and `40001` for a policy. The owner's own statements are exempt, so its dump outlives any DDL.
 
 **Gap,** from another tester (a model). An `INSERT` into a temporary table without `RETURNING` skipped the comparison, and so copied revoked rows. Each write of a block without stored writes now has it
 (`TestReadOnlyBlockCopiesNoRevokedRows`, test/bugs/roles/read_only_block_copies_revoked_rows).
@@ -35,3 +33,19 @@ So did `currval`, `lastval`, `pg_sequences`, `LOCK TABLE`, a call before a routi
 
 **Tests.** `TestReadOnlyBlockComparesAccessOutsideQueriesOfRelations`, and read_only_block_reads_revoked_sequence and read_only_block_calls_revoked_function_under_set_role in test/bugs/roles.
 The same tester's function_calls_slow_down_after_many_roles is fixed too: the recorded pairs are sorted.
+
+## Replaced functions and views
+
+**How it showed.** An independent tester (a model) of the clients still got rows after `ALTER FUNCTION ... SECURITY INVOKER`, and after the replacement of a policy's function.
+So it was after the replacement of a view, and after the end of a membership that a policy tests with `pg_has_role`. A block that used only a type missed the loss of `USAGE` on its schema.
+
+**Cause.** The comparison listed the properties that reduce access, and ignored all others.
+
+**Fix.** If a block has used a view, a definer function or a table with row security, each of its functions and views must be unchanged (`compareAccessRules`).
+`HasSameCode` lists the harmless differences, so any other gives `40001`. So does a lost membership, if the block has read the catalog. A type's schema is compared too.
+
+**Cost.** Such a block also gets `40001` after a replacement or drop that takes no access. The schema of a type counts even if the statement has not named it.
+
+**Not compared.** A new object that hides a name in the body of a policy's function, and the schema of an extension's type or function.
+
+**Tests.** `TestReadOnlyBlockComparesAccessRules` and test/bugs/roles/read_only_block_keeps_replaced_access_rules.

@@ -45,15 +45,17 @@ func (t *Table) mayHideRows(after *Table) bool {
 	} else if !after.RowSecurity {
 		return false
 	}
-	return !t.RowSecurity || !t.ForcesRowSecurity && after.ForcesRowSecurity || mayHideRowsByPolicy(t.Policies, after.Policies)
+	return !t.RowSecurity || !t.ForcesRowSecurity && after.ForcesRowSecurity || 
+		mayHideRowsByPolicy(t.Policies, after.Policies, func(a, b *Policy) bool { return reflect.DeepEqual(a, b) })
 }
 
-func mayHideRowsByPolicy(before, after []*Policy) bool {
-	isIn := func(policy *Policy, policies []*Policy) bool {
-		return slices.ContainsFunc(policies, func(other *Policy) bool { return reflect.DeepEqual(policy, other) })
-	}
-	return slices.ContainsFunc(before, func(policy *Policy) bool { return !isIn(policy, after) }) ||
-		slices.ContainsFunc(after, func(policy *Policy) bool { return policy.Restrictive && !isIn(policy, before) })
+// mayHideRowsByPolicy calls isEquivalent with a policy of before and one of after.
+func mayHideRowsByPolicy(before, after []*Policy, isEquivalent func(old, current *Policy) bool) bool {
+	return slices.ContainsFunc(before, func(old *Policy) bool {
+		return !slices.ContainsFunc(after, func(current *Policy) bool { return isEquivalent(old, current) })
+	}) || slices.ContainsFunc(after, func(current *Policy) bool {
+		return current.Restrictive && !slices.ContainsFunc(before, func(old *Policy) bool { return isEquivalent(old, current) })
+	})
 }
 
 // LosesReadPrivilege reports whether roleOID has a privilege that a query can need on object, and lacks it in changed. A
@@ -76,6 +78,17 @@ func (c *Catalog) LosesReadPrivilege(changed *Catalog, roleOID OID, object Objec
 	})
 }
 
+// LosesMembership reports whether roleOID lacks a direct or indirect membership in changed, or its INHERIT or SET option.
+func (c *Catalog) LosesMembership(changed *Catalog, roleOID OID) bool {
+	return slices.ContainsFunc([]MembershipOptions{0, OptionInherit, OptionSet}, func(options MembershipOptions) bool {
+		remaining := slices.Sorted(slices.Values(changed.ListGrantedRoles(roleOID, options)))
+		return slices.ContainsFunc(c.ListGrantedRoles(roleOID, options), func(oid OID) bool {
+			_, exists := slices.BinarySearch(remaining, oid)
+			return !exists
+		})
+	})
+}
+
 // MayLoseRows reports whether a query of roleOID may see fewer rows of table under the policies and view options of changed.
 func (c *Catalog) MayLoseRows(changed *Catalog, roleOID OID, table *Table) bool {
 	after, access := changed.GetTable(table.OID), Access{RoleOID: roleOID}
@@ -84,21 +97,10 @@ func (c *Catalog) MayLoseRows(changed *Catalog, roleOID OID, table *Table) bool 
 	} else if table.Primary == nil {
 		return table.GetOwner() != after.GetOwner() || table.mayHideRows(after)
 	}
+	selectsSameRows := func(old, current *Policy) bool {
+		return old.OID == current.OID && old.Restrictive == current.Restrictive && slices.Equal(old.Dependencies, current.Dependencies) &&
+			c.isSameStoredText(changed, old.Using, current.Using, slices.Concat(old.Dependencies, []Dependency{{OID: table.OID}}))
+	}
 	return changed.EnforcesPolicies(access, after) && (!c.EnforcesPolicies(access, table) ||
-		mayHideRowsByPolicy(c.ListPolicies(roleOID, table, "select"), changed.ListPolicies(roleOID, after, "select")))
-}
-
-// DiffersOnlyInAccess reports whether changed has only other roles, and other privileges and policies of relations. It then
-// describes the stored rows of c too.
-func (c *Catalog) DiffersOnlyInAccess(changed *Catalog) bool {
-	return !slices.ContainsFunc(Diff(c, changed), func(change Record) bool {
-		before, after := c.GetTable(change.OID), changed.GetTable(change.OID)
-		if before == nil || after == nil {
-			isObject := c.GetObject(change.OID) != nil || changed.GetObject(change.OID) != nil
-			return isObject && c.GetRole(change.OID) == nil && changed.GetRole(change.OID) == nil
-		}
-		expected := *before
-		expected.ACLs, expected.Policies, expected.RowSecurity, expected.ForcesRowSecurity = after.ACLs, after.Policies, after.RowSecurity, after.ForcesRowSecurity
-		return encodeObject(&expected) != after.record
-	})
+		mayHideRowsByPolicy(c.ListPolicies(roleOID, table, "select"), changed.ListPolicies(roleOID, after, "select"), selectsSameRows))
 }

@@ -3,7 +3,6 @@ package transaction
 import (
 	"cmp"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/baltra/baltradb/internal/kv"
@@ -15,9 +14,7 @@ import (
 
 // A block without locks can keep the catalog of its snapshot, so storage does not report a later REVOKE or policy to it. Its
 // statements are therefore compared with the latest catalog too. The owner's are exempt, so that its dump outlives any DDL.
-
-// errAccessChanged restarts the retry scope at its snapshot, under Verifier.latestSchema.
-var errAccessChanged = fmt.Errorf("the privileges or policies have changed: %w", kv.ErrSchemaChanged)
+// The latest catalog only refuses a statement: applied to the rows of the snapshot, it could expose rows that no committed state does.
 
 // checkLatestAccess fails if the session has lost access to an object that such a block has used.
 func (v *Verifier) checkLatestAccess() (err error) {
@@ -40,28 +37,10 @@ func (v *Verifier) checkLatestAccess() (err error) {
 			return err
 		}
 	}
-	kept, latest := r.Session.schema.Catalog, v.latestSchema.Catalog
 	if v.latestSchema.Version <= r.Session.schema.Version {
 		return nil
 	}
-	err = r.compareAccess(kept, latest)
-	if err != nil && r.storage.isPinned && !r.storage.mayHaveWrites && r.retryScope.isRetryable() && kept.DiffersOnlyInAccess(latest) &&
-		!r.catalogReads.mayChangeResults(r.retryScope.start.catalogReadCount, kept, latest) {
-		return errAccessChanged
-	}
-	return err
-}
-
-// mayChangeResults reports whether a query of the first count objects can return other rows under latest, which differs from kept only in access.
-func (c *catalogReads) mayChangeResults(count int, kept, latest *catalog.Catalog) bool {
-	hasRoleChange := slices.ContainsFunc(catalog.Diff(kept, latest), func(change catalog.Record) bool {
-		return kept.GetRole(change.OID) != nil || latest.GetRole(change.OID) != nil
-	})
-	return slices.ContainsFunc(c.oids[:count], func(oid catalog.OID) bool {
-		before, after := kept.GetTable(oid), latest.GetTable(oid)
-		return oid == wholeCatalog ||
-			before != nil && after != nil && (before.RowSecurity || after.RowSecurity) && (hasRoleChange || !kept.HasSameRecord(latest, oid))
-	})
+	return r.compareAccess(r.Session.schema.Catalog, v.latestSchema.Catalog)
 }
 
 // RecordAccess implements exec.CatalogObserver.
@@ -146,11 +125,14 @@ func (r *Runner) compareAccess(kept, latest *catalog.Catalog) error {
 			return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set role "%s"`, name)
 		}
 	}
-	var objects []catalog.Object
+	var objects, definers []catalog.Object
 	roleOIDs := slices.Clone(r.Verifier.usedRoleOIDs)
 	for _, oid := range r.catalogReads.listUsedOIDs() {
-		object := kept.GetObject(oid)
+		object := kept.GetObject(oid &^ definitionFlag)
 		if oid < catalog.FirstUserOID || object == nil {
+			continue
+		} else if oid&definitionFlag != 0 {
+			definers = append(definers, object)
 			continue
 		}
 		objects = append(objects, object)
@@ -167,19 +149,68 @@ func (r *Runner) compareAccess(kept, latest *catalog.Catalog) error {
 			}
 		}
 	}
+	for _, definer := range definers {
+		for _, roleOID := range r.Verifier.usedRoleOIDs {
+			if err := r.meter.Step(stepsPerAccessComparison); err != nil {
+				return err
+			} else if err := compareSchemaAccess(kept, latest, roleOID, definer); err != nil {
+				return err
+			}
+		}
+	}
+	return r.compareAccessRules(kept, latest, objects)
+}
+
+// compareAccessRules returns 40001 if objects has a policy, a view or a definer function, and any of its views or functions differs in
+// latest, or a membership that it may test. The effect on access is undecidable. Without those objects, privileges alone determine access.
+func (r *Runner) compareAccessRules(kept, latest *catalog.Catalog, objects []catalog.Object) error {
+	if !slices.ContainsFunc(objects, func(object catalog.Object) bool {
+		table, isTable := object.(*catalog.Table)
+		return usesOwnerAccess(object) || isTable && table.RowSecurity
+	}) {
+		return nil
+	}
+	for _, object := range objects {
+		if oid := object.GetHeader().OID; kept.HasSameRecord(latest, oid) {
+			continue
+		} else if err := r.meter.Step(kept.GetRecordSize(oid)); err != nil {
+			return err
+		} else if !kept.HasSameCode(latest, object) {
+			return newAccessRuleError("definition", object)
+		}
+	}
+	for _, oid := range r.Verifier.usedRoleOIDs {
+		// A rule can call pg_has_role, which reads the whole catalog.
+		if role := kept.GetRole(oid); role != nil && slices.Contains(r.catalogReads.oids, wholeCatalog) && kept.LosesMembership(latest, oid) {
+			return newAccessRuleError("membership", role)
+		}
+	}
+	return nil
+}
+
+func newAccessRuleError(property string, object catalog.Object) error {
+	return sqlstate.Errorf(sqlstate.SerializationFailure, `the %s of "%s" has changed since this transaction's first query`, property, object.GetHeader().Name).
+		WithHint("The transaction might succeed if retried.")
+}
+
+const revocationDetail = "A privilege has been revoked since this transaction's first query."
+
+// compareSchemaAccess returns 42501 if roleOID has lost USAGE on the schema of object.
+func compareSchemaAccess(kept, latest *catalog.Catalog, roleOID catalog.OID, object catalog.Object) error {
+	if parent := kept.GetSchema(object.GetHeader().SchemaOID); parent != nil && kept.LosesReadPrivilege(latest, roleOID, parent) {
+		return catalog.NewPermissionError(parent).WithDetail(revocationDetail)
+	}
 	return nil
 }
 
 // compareObjectAccess is compareAccess for one role, and one object with its schema.
 func compareObjectAccess(kept, latest *catalog.Catalog, roleOID catalog.OID, object catalog.Object) error {
-	const detail = "A privilege has been revoked since this transaction's first query."
-	if parent := kept.GetSchema(object.GetHeader().SchemaOID); parent != nil && kept.LosesReadPrivilege(latest, roleOID, parent) {
-		return catalog.NewPermissionError(parent).WithDetail(detail)
+	if err := compareSchemaAccess(kept, latest, roleOID, object); err != nil {
+		return err
 	} else if kept.LosesReadPrivilege(latest, roleOID, object) {
-		return catalog.NewPermissionError(object).WithDetail(detail)
+		return catalog.NewPermissionError(object).WithDetail(revocationDetail)
 	} else if table, isTable := object.(*catalog.Table); isTable && kept.MayLoseRows(latest, roleOID, table) {
-		return sqlstate.Errorf(sqlstate.SerializationFailure, `the row security of "%s" has changed since this transaction's first query`, table.Name).
-			WithHint("The transaction might succeed if retried.")
+		return newAccessRuleError("row security", table)
 	}
 	return nil
 }

@@ -31,7 +31,7 @@ const (
 func (r *Runner) chooseRestart(cause error) restartKind {
 	switch isDeadlock := sqlstate.HasCode(cause, sqlstate.DeadlockDetected); {
 	case r.retryScope.state != scopeRetryable:
-	case errors.Is(cause, errHasEffect) && !r.storage.mayHaveWrites, errors.Is(cause, errAccessChanged):
+	case errors.Is(cause, errHasEffect) && !r.storage.mayHaveWrites:
 		// Storage has no write to discard, and the reads of a block without locks may hold only at its snapshot.
 		return restartAtSameSnapshot
 	case IsRetryable(cause):
@@ -162,9 +162,6 @@ func (y *retry) restartScope(cause error) (err error) {
 	case restartNone:
 		return cause
 	case restartAtSameSnapshot:
-		if errors.Is(cause, errAccessChanged) {
-			r.Session.setSchema(r.Verifier.latestSchema)
-		}
 	case restartAtLatestSnapshot:
 		if err = r.storage.restartFromCheckpoint(cause, &scope.start); sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
 			return y.restartScope(err) // The restart's own locks have closed a cycle.

@@ -128,7 +128,7 @@ func (r *Runner) CheckKeptDescription(err error) error {
 // checkKeptSchema returns err, the result of a verification, unless a block that has only read has met a newer schema. A read then decides
 // whether it follows that, or keeps the schema of its snapshot because it has lost its locks.
 func (r *Runner) checkKeptSchema(err error) error {
-	if !errors.Is(err, kv.ErrSchemaChanged) || errors.Is(err, errAccessChanged) || !r.storage.isInteractive || !r.storage.hasRead || !r.HasOnlyRead() {
+	if !errors.Is(err, kv.ErrSchemaChanged) || !r.storage.isInteractive || !r.storage.hasRead || !r.HasOnlyRead() {
 		return err
 	} else if err := r.storage.readUnusedKey(); err != nil {
 		return err
