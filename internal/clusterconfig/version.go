@@ -44,6 +44,8 @@ const (
 	StorageReservationVersion Version = 6
 	// TombstoneRecoveryVersion adds the forced recovery that precedes a tombstone to a backup store that has no record of it.
 	TombstoneRecoveryVersion Version = 6
+	// LockRequestAgeVersion adds message.LockOwner.TimeSinceRequest.
+	LockRequestAgeVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 6
 )

@@ -294,6 +294,8 @@ type LockOwner struct {
 	IsTerminated bool
 	// ReservedSize is the growth that CheckGrowth has reserved.
 	ReservedSize int64
+	// TimeSinceRequest is the age of the last request or grant. It is 0 for a waiter.
+	TimeSinceRequest time.Duration
 }
 
 func codeLockOwner(c *coder, owner *LockOwner) {
@@ -306,4 +308,5 @@ func codeLockOwner(c *coder, owner *LockOwner) {
 	codeRecords(c, 7, &owner.YieldedTo, func(c *coder, txnID *uint64) { codeInteger(c, 1, txnID) })
 	codeBool(c, 8, &owner.IsTerminated)
 	codeInteger(c, 9, &owner.ReservedSize)
+	codeInteger(c, 10, &owner.TimeSinceRequest)
 }

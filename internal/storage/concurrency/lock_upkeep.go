@@ -266,6 +266,11 @@ func (t *tenant) storeLocks(rangeLeader *leader) (isProposed bool) {
 			owners[index].ReservedSize = t.reservedSizes[owners[index].TxnID]
 		}
 	}
+	if !rangeLeader.server.config.Settings.IsActive(clusterconfig.LockRequestAgeVersion) {
+		for index := range owners {
+			owners[index].TimeSinceRequest = 0
+		}
+	}
 	var writer mvcc.Writer
 	home.deleteLockMarkerLocked(&writer)
 	if home.locksStoredAt != 0 {

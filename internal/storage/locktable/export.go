@@ -63,6 +63,9 @@ func (t *Table) Export(now time.Duration) (exported []message.LockOwner) {
 			TxnID: owner.txnID, Locker: owner.locker, RemainingLease: owner.expiresAt - now, IdleTime: now - owner.busyAt,
 			IsTerminated: owner.isTerminated,
 		}
+		if owner.request == nil {
+			entry.TimeSinceRequest = now - owner.requestedAt
+		}
 		entry.Locker.Token, entry.Locker.Writes, entry.Locker.SkipsAdmission = owner.token, owner.hasWrites, owner.isAdmitted
 		for index, held := range owner.locks {
 			copied := held.Lock
@@ -90,6 +93,9 @@ func (t *Table) Import(owners []message.LockOwner, resumedAt, now time.Duration)
 		owner := t.Enter(entry.TxnID, &entry.Locker, now)
 		owner.token, owner.isTerminated = entry.Locker.Token, entry.IsTerminated
 		owner.expiresAt, owner.busyAt = resumedAt+entry.RemainingLease, resumedAt-entry.IdleTime
+		if entry.TimeSinceRequest > 0 {
+			owner.requestedAt = resumedAt - entry.TimeSinceRequest
+		}
 		if owner.isAdmitted && entry.Locker.Class != 0 {
 			t.tryAdmit(owner, now)
 		}

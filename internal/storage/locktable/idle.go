@@ -115,7 +115,7 @@ func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) 
 	}
 	idleTime, expectsWrite := now-holder.busyAt, t.statistics.expectsWrite(holder)
 	// A running statement may still write, but is no reason to wait without end.
-	isRunning := idleTime < readerTimeout && now-holder.activeAt < IdleWaitTimeout
+	isRunning := idleTime < readerTimeout && now-holder.requestedAt < IdleWaitTimeout
 	switch {
 	case !holder.hasWrites && !isRunning && (!expectsWrite || idleTime >= IdleWaitTimeout):
 		t.statistics.recordIdleReader(holder)

@@ -310,7 +310,7 @@ func (t *Table) grant(owner *Owner, now time.Duration) {
 		t.absorb(added)
 		owner.locks = append(owner.locks, added)
 	}
-	owner.activeAt, owner.busyAt = now, now
+	owner.activeAt, owner.requestedAt, owner.busyAt = now, now, now
 }
 
 // absorb removes the owner's locks that a newly granted one makes needless, and learns which reads precede a write.

@@ -87,6 +87,8 @@ type Owner struct {
 
 	// activeAt is the time of the last request or grant. busyAt also counts the heartbeats of a running statement.
 	expiresAt, activeAt, busyAt time.Duration
+	// requestedAt is activeAt, except that Import does not restart it.
+	requestedAt time.Duration
 	// runningSince is the time of the first request, or of the last grant that has ended a wait.
 	runningSince time.Duration
 
@@ -130,7 +132,7 @@ func (t *Table) Enter(txnID uint64, locker *message.Locker, now time.Duration) *
 	if locker.Writes && !owner.hasWrites {
 		t.statistics.recordWrite(owner)
 	}
-	owner.expiresAt, owner.activeAt, owner.busyAt = now+LeaseDuration, now, now
+	owner.expiresAt, owner.activeAt, owner.requestedAt, owner.busyAt = now+LeaseDuration, now, now, now
 	return owner
 }
 

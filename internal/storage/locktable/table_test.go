@@ -493,3 +493,25 @@ func TestFullTableEscalatesAndSkipsNoLock(t *testing.T) {
 		require.True(t, f.IsBlocked(0, new(makeLock(message.ModeWrite, id)), true))
 	}
 }
+
+func TestHandoverKeepsTheTimeoutOfARunningReader(t *testing.T) {
+	f := newFixture(t)
+	reader, writer := f.begin(), f.begin()
+	require.Equal(t, Granted, reader.acquire(tableRead))
+	require.Equal(t, Waiting, writer.acquire(makeLock(message.ModeWrite, 1)))
+	runReaderUntil := func(end time.Duration) {
+		for f.now < end {
+			f.Find(reader.id).ExtendLease(true, f.now)
+			f.advance(TickInterval)
+		}
+	}
+	for _, handoverTime := range []time.Duration{time.Second, IdleWaitTimeout - time.Second} {
+		runReaderUntil(handoverTime)
+		f.handOver()
+		require.Equal(t, Waiting, writer.poll())
+	}
+	runReaderUntil(IdleWaitTimeout - TickInterval)
+	require.Equal(t, Waiting, writer.poll())
+	f.advance(2 * TickInterval)
+	require.Equal(t, Granted, writer.poll())
+}
