@@ -8,7 +8,8 @@ import (
 )
 
 func TestCommittingRoutineFollowsDDLOnItsTables(t *testing.T) {
-	for _, statement := range []string{"UPDATE live SET n = 8 WHERE id = 1", "PERFORM FROM live", "PERFORM FROM pg_class", "EXECUTE $$DELETE FROM live$$", "INSERT INTO live VALUES (0)"} {
+	for _, statement := range []string{"UPDATE live SET n = 8 WHERE id = 1", "PERFORM FROM live", "PERFORM FROM pg_class", "EXECUTE $$DELETE FROM live$$", "INSERT INTO live VALUES (0)",
+		"LOCK live; DELETE FROM live", "LOCK live IN ACCESS SHARE MODE; PERFORM note FROM live", "LOCK live IN SHARE MODE NOWAIT"} {
 		t.Run(statement, func(t *testing.T) {
 			t.Parallel()
 			app, migrator := startMigration(t, "")
@@ -55,4 +56,38 @@ func TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtDataError(t *testing.T
 	migrator.TryRun("SET LOCAL lock_timeout = '100ms'; CREATE TABLE unrelated ()")
 	migrator.Run("SELECT pg_advisory_unlock(1)")
 	require.Empty(t, finish())
+}
+
+// runRoutineBesideChange returns the SQLSTATE of a routine that runs prefix, waits until change has committed, and runs suffix.
+func runRoutineBesideChange(t *testing.T, setup, prefix, change, suffix string) string {
+	app, migrator := startMigration(t, setup)
+	migrator.Run("SELECT pg_advisory_lock(1)")
+	finish := startStatement(t, app, "DO $$ BEGIN PERFORM FROM live; "+prefix+"; PERFORM pg_advisory_lock(1); "+suffix+"; END $$")
+	waitForValue(t, migrator, "1", "SELECT count(*) FROM pg_locks WHERE NOT granted")
+	migrator.Run(change)
+	migrator.Run("SELECT pg_advisory_unlock(1)")
+	return finish()
+}
+
+func TestCommittingRoutineLocksTheTableThatHasReplacedAnother(t *testing.T) {
+	require.Empty(t, runRoutineBesideChange(t, "", "COMMIT", "ALTER TABLE live RENAME TO former; CREATE TABLE live (id int)",
+		"LOCK live; ASSERT EXISTS (SELECT FROM pg_locks WHERE relation = 'live'::regclass AND mode = 'AccessExclusiveLock')"))
+}
+
+func TestCommittingRoutineOutlivesOnlyChangesOfUnusedRoles(t *testing.T) {
+	const update = "UPDATE live SET n = 8 WHERE id = 1"
+	for _, testCase := range []struct{ prefix, change, suffix, expected string }{
+		{"COMMIT", "CREATE ROLE customer IN ROLE team", update, ""},
+		{"COMMIT", "GRANT team TO visitor; ALTER ROLE team NOINHERIT", update, ""},
+		{"COMMIT", "GRANT visitor TO analyst", update, "40001"},
+		{"COMMIT", "REVOKE team FROM analyst", update + "; SET ROLE analyst; PERFORM FROM live", "42501"},
+		{"COMMIT", "REVOKE team FROM analyst", "SET ROLE analyst; PERFORM FROM live; RESET ROLE", "40001"},
+		{"SET ROLE analyst; COMMIT", "REVOKE team FROM analyst", "PERFORM FROM live", "40001"},
+		{"COMMIT", "REVOKE analyst FROM CURRENT_USER", update, "40001"},
+	} {
+		t.Run(testCase.change, func(t *testing.T) {
+			t.Parallel()
+			require.Equal(t, testCase.expected, runRoutineBesideChange(t, analystSchema, testCase.prefix, testCase.change, testCase.suffix), testCase)
+		})
+	}
 }

@@ -30,6 +30,20 @@ test/bugs/clients/committing_routine_fails_after_unrelated_ddl and fetch_fails_d
 A constraint violation no longer has that dependency. After any other error, a transaction with a table lock sends that lock at once, so DDL waits for it. DDL between the two locks still gives `40001`.
 The tests are `TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtViolation`, `TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtDataError` and test/bugs/clients/committing_routine_with_caught_error_fails_after_ddl.
 
+## `LOCK TABLE` and unused roles
+
+**How it showed.** An independent tester (a model) of the clients got `40001` midway from a routine whose batches start with `LOCK TABLE`, after DDL on that table. So did the owner's routine after a change of a role that it never uses.
+
+**Cause.** `LOCK TABLE` has no plan, so its table counted as used before the catalog was adopted. Every role counted as used.
+
+**Fix.** `LOCK TABLE` first takes its lock, adopts the catalog and resolves the name again (`resolveTableToLock`). A routine that has used only the owner adopts a change of another role,
+unless that changes the roles which the owner inherits (`isAffectedByRole`).
+
+**Cost.** Up to one more round trip for each such `LOCK TABLE`. A lock on a view, and a routine that has used another role, still get `40001`.
+
+**Tests.** `TestCommittingRoutineFollowsDDLOnItsTables`, `TestCommittingRoutineLocksTheTableThatHasReplacedAnother`, `TestCommittingRoutineOutlivesOnlyChangesOfUnusedRoles`,
+and committing_routine_fails_at_lock_table_after_ddl and committing_routine_fails_after_grant_of_unused_role in test/bugs/clients.
+
 ## Open
 
 A transaction of the routine that starts with DDL has edited the catalog before its first request, and cannot adopt another. Other DDL since the routine's `COMMIT` gives `40001`

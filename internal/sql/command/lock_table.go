@@ -14,7 +14,7 @@ import (
 func (e *Executor) lockTables(node *pg.LockStmt) error {
 	isVisited := map[catalog.OID]bool{}
 	for _, relation := range node.Relations {
-		table, err := e.resolveTable(relation.GetRangeVar())
+		table, err := e.resolveTableToLock(relation.GetRangeVar(), node)
 		if err == nil {
 			err = e.lockRelation(table, e.environment.Access.RoleOID, node, isVisited)
 		}
@@ -23,6 +23,22 @@ func (e *Executor) lockTables(node *pg.LockStmt) error {
 		}
 	}
 	return nil
+}
+
+// resolveTableToLock lets a routine that has committed adopt the DDL that precedes the lock, before the table counts as used.
+func (e *Executor) resolveTableToLock(name *pg.RangeVar, node *pg.LockStmt) (*catalog.Table, error) {
+	for {
+		resolvedCatalog := e.environment.Catalog
+		table, err := e.resolveTable(name)
+		if err != nil || table.Primary == nil ||
+			resolvedCatalog.CheckPrivilege(e.environment.Access.RoleOID, table, listLockPrivileges(kv.SpanLockMode(node.Mode))) != nil ||
+			!e.Runner.ShareRoutineTable(table.OID) {
+			return table, err
+		}
+		if err := e.lockTableSpans(table, node); err != nil || e.environment.Catalog == resolvedCatalog {
+			return table, err
+		}
+	}
 }
 
 // listLockPrivileges returns the privileges of which any one allows mode.
@@ -61,6 +77,12 @@ func (e *Executor) lockRelation(table *catalog.Table, roleOID catalog.OID, node 
 	if table.Primary == nil || mode == kv.AccessShare && e.Runner.IsSnapshotOnly() {
 		return nil
 	}
+	return e.lockTableSpans(table, node)
+}
+
+// lockTableSpans locks a table that stores rows.
+func (e *Executor) lockTableSpans(table *catalog.Table, node *pg.LockStmt) error {
+	mode := kv.SpanLockMode(node.Mode)
 	spans := []keys.Span{keys.MakeIndexSpan(table.Primary.ID)}
 	for _, index := range table.Indexes {
 		if mode == kv.AccessExclusive {

@@ -13,7 +13,7 @@ import (
 // this locks the tables that the transaction has not used, and adopts the DDL that precedes those locks. The caller plans again if
 // the catalog has changed. A target's table lock comes with that of its record, because CREATE INDEX takes them in the other order.
 func (r *Runner) LockRoutineTables(statement *exec.Statement) error {
-	if !r.hasRoutineEndedTransaction() || r.IsReadOnly() || r.Session.current.hasSchemaChange || r.catalogReads.isEditing {
+	if !r.locksRoutineTables() {
 		return nil
 	}
 	var targetSpans []keys.Span
@@ -40,4 +40,18 @@ func (r *Runner) LockRoutineTables(statement *exec.Statement) error {
 		return r.storage.LockSpans(r.environment.StatementContext, targetSpans, kv.RowExclusive, false)
 	}
 	return r.storage.readUnusedKey()
+}
+
+// ShareRoutineTable is the first half of LockRoutineTables for LOCK TABLE. If it returns true, the caller locks the table, and resolves
+// its name again if the catalog has changed.
+func (r *Runner) ShareRoutineTable(oid catalog.OID) bool {
+	if !r.locksRoutineTables() || oid < catalog.FirstUserOID || catalog.IsTemporary(oid) || slices.Contains(r.catalogReads.oids, oid) {
+		return false
+	}
+	r.storage.shareObject(oid)
+	return true
+}
+
+func (r *Runner) locksRoutineTables() bool {
+	return r.hasRoutineEndedTransaction() && !r.IsReadOnly() && !r.Session.current.hasSchemaChange && !r.catalogReads.isEditing
 }
