@@ -45,7 +45,7 @@ func (t *Table) mayHideRows(after *Table) bool {
 	} else if !after.RowSecurity {
 		return false
 	}
-	return !t.RowSecurity || !t.ForcesRowSecurity && after.ForcesRowSecurity || 
+	return !t.RowSecurity || !t.ForcesRowSecurity && after.ForcesRowSecurity ||
 		mayHideRowsByPolicy(t.Policies, after.Policies, func(a, b *Policy) bool { return reflect.DeepEqual(a, b) })
 }
 
