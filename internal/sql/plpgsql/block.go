@@ -170,6 +170,11 @@ func (p *bodyParser) parseCollation(declaredType *types.Type) *types.Type {
 // parseType parses a type up to one of terminators.
 func (p *bodyParser) parseType(terminators ...string) *types.Type {
 	var names []string
+	if p.token.Kind == parser.TokenParameter && matches(p.peekSecond(), "%") {
+		names = []string{p.advance().Text}
+		p.expect("%")
+		return p.parseCopiedType(names, terminators)
+	}
 	if p.tryParse(func() bool { names = p.parseDottedName(); return p.accept("%") }) {
 		return p.parseCopiedType(names, terminators)
 	}
@@ -209,6 +214,9 @@ func (p *bodyParser) resolveValueType(names []string) *types.Type {
 	case nameCount == len(names):
 		return p.program.variables[slot].declaredType
 	case last == 0:
+		if parameterSlot, isFound := p.findParameterSlot(names[0]); isFound {
+			return p.program.variables[parameterSlot].declaredType
+		}
 		p.failf(sqlstate.UndefinedObject, `variable "%s" does not exist`, names[0])
 	case nameCount == last:
 		rowType = p.program.variables[slot].declaredType
@@ -334,14 +342,11 @@ func (p *bodyParser) parseAssignment() action {
 func (p *bodyParser) parseTarget() *target {
 	if p.token.Kind == parser.TokenParameter {
 		text := p.advance().Text
-		number, err := strconv.Atoi(text[1:])
-		if err == nil && number == 0 && p.program.function.ReturnType.IsPolymorphic() {
-			p.check(sqlstate.Unsupportedf("the variable $0"))
-		}
-		if err != nil || number < 1 || number > p.program.parameterCount {
+		slot, isFound := p.findParameterSlot(text)
+		if !isFound {
 			p.failf(sqlstate.SyntaxError, `"%s" is not a known variable`, text)
 		}
-		result := &target{slot: number - 1}
+		result := &target{slot: slot}
 		if p.accept(".") {
 			result.fields = p.parseDottedName()
 		}
@@ -353,6 +358,19 @@ func (p *bodyParser) parseTarget() *target {
 		p.failf(sqlstate.SyntaxError, `"%s" is not a known variable`, strings.Join(names, "."))
 	}
 	return &target{slot: slot, fields: names[nameCount:]}
+}
+
+// findParameterSlot resolves a name of the form $n.
+func (p *bodyParser) findParameterSlot(name string) (slot int, isFound bool) {
+	digits, hasPrefix := strings.CutPrefix(name, "$")
+	number, err := strconv.Atoi(digits)
+	if !hasPrefix || err != nil {
+		return 0, false
+	}
+	if number == 0 && p.program.function.ReturnType.IsPolymorphic() {
+		p.check(sqlstate.Unsupportedf("the variable $0"))
+	}
+	return number - 1, number >= 1 && number <= p.program.parameterCount
 }
 
 func (p *bodyParser) parseWritableTarget() *target {
