@@ -470,6 +470,49 @@ func TestLostReservationsStayWithinTheStorageCeiling(t *testing.T) {
 	}
 }
 
+// commitWithinStorageCeiling commits those of blocks whose space others have not taken, and checks the size of the database.
+func commitWithinStorageCeiling(t *testing.T, cluster *storagetest.Cluster, blocks []kv.Txn, budgetSize int64) {
+	for _, block := range blocks {
+		if _, err := block.Commit(ctx); err != nil {
+			require.ErrorContains(t, err, "storage ceiling (SQLSTATE 40001)")
+			block.Rollback()
+		}
+	}
+	require.LessOrEqual(t, getUsage(t, cluster).StorageBytes, admission.GetStorageCeiling(budgetSize))
+}
+
+func TestRollbackToSavepointKeepsTheStorageReservation(t *testing.T) {
+	const budgetSize, rowSize, blockCount = 1 << 20, 900_000, 5
+	for name, test := range map[string]struct {
+		replacementSize   int
+		losesReservations bool
+	}{"smaller growth": {replacementSize: 70_000}, "no growth and a leader crash": {losesReservations: true}} {
+		t.Run(name, func(t *testing.T) {
+			cluster := storagetest.NewCluster(t)
+			database := cluster.AddDatabase("test")
+			setBudget(t, cluster, 1e9, 1e9, budgetSize)
+			var blocks []kv.Txn
+			for key := range blockCount {
+				block := beginTxn(database, true)
+				require.NoError(t, errors.Join(block.Put(makeKey(key), make([]byte, rowSize)), block.Check(ctx)))
+				savepoint := block.Savepoint()
+				// The replaced write makes the check measure the growth.
+				require.NoError(t, errors.Join(block.Put(makeKey(key), make([]byte, rowSize)), block.Delete(makeKey(key))))
+				if test.replacementSize > 0 {
+					require.NoError(t, block.Put(makeKey(key), make([]byte, test.replacementSize)))
+				}
+				require.NoError(t, block.Check(ctx))
+				block.RollbackTo(savepoint)
+				blocks = append(blocks, block)
+			}
+			if test.losesReservations {
+				cluster.Restart()
+			}
+			commitWithinStorageCeiling(t, cluster, append(openBlocksUntilRefusal(t, cluster, 1000, rowSize), blocks...), budgetSize)
+		})
+	}
+}
+
 func TestBlocksWithinTheStorageCeilingCommitAfterLeaderCrash(t *testing.T) {
 	cluster := storagetest.NewCluster(t)
 	cluster.AddDatabase("test")

@@ -41,6 +41,8 @@ type growth struct {
 	checkedSize int64
 	// reservedSize is the growth that home has last accepted.
 	reservedSize int64
+	// hasReservation is set once reservedSize has been positive. A rollback to a savepoint can restore that growth.
+	hasReservation bool
 	// unreservedSize is the part of budgetState.unreservedSize that is this transaction's.
 	unreservedSize int64
 	// increment is nil unless it covers every write since the last measurement.
@@ -227,7 +229,7 @@ func (g *growth) getSizeLimit() message.SizeLimit {
 	case t.locks.options.IgnoresStorageBudget:
 		return message.SizeLimitNone
 	case isChecked && t.locks.isInteractive():
-		if g.reservedSize > 0 && t.database.client.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
+		if g.hasReservation && t.database.client.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
 			return message.SizeLimitReserved
 		}
 		return message.SizeLimitNone
@@ -275,6 +277,7 @@ func (g *growth) reserveGrowth(ctx context.Context, check *message.CheckGrowth) 
 	err := g.txn.call(ctx, g.txn.database.prefix, &message.Request{Body: check}, new(message.Response))
 	if err == nil {
 		g.reservedSize = check.SizeDelta - check.DroppedSize
+		g.hasReservation = g.hasReservation || g.reservedSize > 0
 		g.setUnreservedSize(0)
 	}
 	return err

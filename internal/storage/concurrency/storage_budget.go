@@ -22,19 +22,20 @@ const measurementPollInterval = 10 * time.Millisecond
 var errDatabaseFull = errors.New("write exceeds the storage budget")
 
 // checkGrowth answers a statement whose transaction is large, one of many, or close to a limit on storage. The growth of a block
-// stays reserved for as long as it holds locks, so that its commit needs no check.
+// stays reserved for as long as it holds locks, so that its commit needs no check. A reservation never shrinks,
+// because a rollback to a savepoint can restore any earlier growth without a request.
 func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 	if err := a.checkStorageBudget(&check.Decision, check.SizeDelta); err != nil {
 		return err
 	}
 	growth := check.SizeDelta - check.DroppedSize
 	return a.withLock(func() error {
-		previousSize := a.tenant.reservedSizes[a.request.TxnID]
-		delete(a.tenant.reservedSizes, a.request.TxnID)
-		requiredSize := growth
 		if growth <= 0 {
 			return nil
-		} else if growth <= storageGraceSize {
+		}
+		previousSize, requiredSize := a.tenant.reservedSizes[a.request.TxnID], growth
+		delete(a.tenant.reservedSizes, a.request.TxnID)
+		if growth <= storageGraceSize {
 			requiredSize += unreservedAllowance
 		}
 		if a.exceedsCeilingLocked(requiredSize) {
@@ -44,7 +45,7 @@ func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 			}
 			return a.refuseWriteLocked()
 		}
-		a.tenant.reserveSizeLocked(a.request.TxnID, growth)
+		a.tenant.reserveSizeLocked(a.request.TxnID, max(growth, previousSize))
 		return nil
 	})
 }
