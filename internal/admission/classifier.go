@@ -103,6 +103,8 @@ type classifiedStatement struct {
 	isExempt         bool
 	// hasCompilationAllowance is set by AllowCompilation.
 	hasCompilationAllowance bool
+	// transactionEndCost is the meter's total cost at a routine's last COMMIT or ROLLBACK, and transactionCost is that transaction's part.
+	transactionEndCost, transactionCost Cost
 }
 
 func (s *classifiedStatement) getOwnStartCost() Cost { return s.startCost - s.startStalledCost }
@@ -208,9 +210,12 @@ func (m *Meter) ClassifyRunningCost() {
 // IsExpensive reports whether ClassifyRunningCost has passed on cost of the statement, in any of its transactions.
 func (m *Meter) IsExpensive() bool { return m.statement.expensiveCost > 0 }
 
-// IsExpensiveInDebt reports whether the statement is expensive at LevelOnlyCheap, or with so much unreported cost that it may be.
+// IsExpensiveInDebt reports whether the statement is expensive at LevelOnlyCheap, or may be: home has yet to classify much
+// cost, or the commit of a routine's expensive transaction.
 func (m *Meter) IsExpensiveInDebt() bool {
-	return m.IsExpensive() && (m.statement.classifier.hasLevel(LevelOnlyCheap) || m.statement.classifier.ShouldReport())
+	classifier := m.statement.classifier
+	return m.IsExpensive() && (classifier.hasLevel(LevelOnlyCheap) || classifier.ShouldReport() ||
+		classifier.hasLevel(LevelElastic) && m.statement.transactionCost >= MinExpensiveCost)
 }
 
 // IsExpectedExpensive reports whether the statement must be admitted as an expensive one before it starts.

@@ -196,3 +196,23 @@ func TestCompilationAllowanceIsBoundedInCostAndCount(t *testing.T) {
 	}
 	require.Equal(t, (maxCompilationCount+1)*maxCompilationCost, classifier.TakeExpensiveCost())
 }
+
+func TestRoutineRequestsAdmissionAfterEachExpensiveTransaction(t *testing.T) {
+	var classifier Classifier
+	classifier.SetLevel(LevelElastic)
+	refusal := NewThrottleError("request unit", 0)
+	meter := NewUnlimitedMeter()
+	meter.SetClassifier(&classifier)
+	meter.SetReporter(failingReporter{refusal})
+	for _, transactionCost := range []Cost{MaxCheapCost, MinExpensiveCost, MaxCheapCost, MinExpensiveCost} {
+		meter.RecordStorageCost(transactionCost)
+		meter.DeferAdmission()
+		if err := meter.PaceRoutine(); transactionCost >= MinExpensiveCost {
+			require.ErrorIs(t, err, refusal)
+			require.True(t, meter.IsExpensiveInDebt())
+		} else {
+			require.NoError(t, err)
+		}
+		classifier.TakeExpensiveCost()
+	}
+}

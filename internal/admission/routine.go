@@ -10,6 +10,8 @@ const maxDeferredTime = 100 * time.Millisecond
 
 // DeferAdmission follows a routine's COMMIT or ROLLBACK. It cancels the refusal of any earlier stall, whose report runs concurrently.
 func (m *Meter) DeferAdmission() {
+	running := &m.statement
+	running.transactionCost, running.transactionEndCost = m.totalCost-max(running.transactionEndCost, running.getOwnStartCost()), m.totalCost
 	m.commit.deferredUntilCost.Store(int64(m.totalCost + Cost(maxDeferredTime)))
 	m.watch.deferralCount.Add(1)
 }
