@@ -513,6 +513,18 @@ func TestRollbackToSavepointKeepsTheStorageReservation(t *testing.T) {
 	}
 }
 
+func TestReturningLeaderDiscardsStorageReservationsOfItsEarlierTerm(t *testing.T) {
+	const budgetSize, rowSize = 1 << 20, 900_000
+	cluster := storagetest.NewCluster(t)
+	cluster.AddDatabase("test")
+	setBudget(t, cluster, 1e9, 1e9, budgetSize)
+	earlier := openBlocksUntilRefusal(t, cluster, 0, rowSize)
+	cluster.RunOnAnotherNode(func() {
+		commitWithinStorageCeiling(t, cluster, openBlocksUntilRefusal(t, cluster, 1000, rowSize), budgetSize)
+	})
+	commitWithinStorageCeiling(t, cluster, earlier, budgetSize)
+}
+
 func TestBlocksWithinTheStorageCeilingCommitAfterLeaderCrash(t *testing.T) {
 	cluster := storagetest.NewCluster(t)
 	cluster.AddDatabase("test")

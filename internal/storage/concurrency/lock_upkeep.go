@@ -86,7 +86,11 @@ func (a *attempt) adoptLocksLocked(home *view) error {
 	if stored.LockStatistics != nil {
 		a.getLocksLocked().ImportStatistics(stored.LockStatistics)
 	}
-	// Another leader may have given away the space of an earlier term's reservations.
+	// Another leader may have given away the space of an earlier term's reservations. Before StorageReservationVersion,
+	// a handover does not carry them, so those of open blocks must stay for a split or a merge.
+	if a.server.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
+		clear(a.tenant.reservedSizes)
+	}
 	a.tenant.deleteEndedReservationsLocked()
 	if a.tenant.locks != nil {
 		a.tenant.locks.Import(stored.LockOwners, home.leader.startedAt, a.now)
