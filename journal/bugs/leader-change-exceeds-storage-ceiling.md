@@ -15,3 +15,10 @@ it checks the ceiling, with the other reservations, in the critical section that
 test/bugs/containment/leader_change_exceeds_storage_ceiling and test/bugs/containment/leader_transfer_exceeds_storage_ceiling.
 
 A refused statement at first dropped its block's earlier reservation, so `COMMIT` got `54000` after `ROLLBACK TO`. An independent tester (a model) found that, and the reservation now stays (test/bugs/containment/refused_statement_drops_storage_reservation).
+
+## A returning leader
+
+An independent tester (a model) paused a leader, and let it lead again after its successor had admitted other blocks. It still had the lock table and the reservations of its earlier term, so the same 41 MB committed.
+From cluster version 6 on, a new term has only the reservations that the handover carries.
+
+**Tests.** `TestReturningLeaderDiscardsStorageReservationsOfItsEarlierTerm` and test/bugs/containment/returning_leader_exceeds_storage_ceiling.

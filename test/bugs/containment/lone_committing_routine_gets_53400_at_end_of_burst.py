@@ -2,7 +2,7 @@
 
 That depends on how much of the burst the last batch has left, so the case tries bursts that span the cost of one batch, about 600 RU.
 Promise: docs/budgets.md says that an expensive routine that commits is slowed to the base rate, and gets 53400 only under a hard ceiling.
-Suspected cause: PaceRoutine misses a debt that is below ReportThreshold and unreported. In the next batch, the debt then exceeds that batch's own cost.
+Cause: PaceRoutine misses a debt that is below ReportThreshold and unreported. In the next batch, the debt then exceeds that batch's own cost.
 CONTROL=1 raises the base rate from 10 to 100 RU per second.
 """
 from background_statement import BackgroundStatement

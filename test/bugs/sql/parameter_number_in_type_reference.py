@@ -1,7 +1,7 @@
 """A PL/pgSQL function that declares a variable as $1%TYPE gets 42601 at its creation. PostgreSQL 17 accepts it, as polymorphic functions need.
 
 Promise: docs/writes.md lists %TYPE and polymorphic parameters, and docs/sql.md says that valid SQL without support gives 0A000.
-Suspected cause: the parser of declarations takes only an identifier before %TYPE.
+Cause: the parser of declarations takes only an identifier before %TYPE.
 CONTROL=1 refers to the parameter by its name.
 """
 from background_statement import execute_statement
