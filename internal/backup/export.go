@@ -69,6 +69,8 @@ type export struct {
 	endsWithOptionalImage bool
 	// journalPrefix is set if the store may have an imageJournal that the advance makes obsolete.
 	journalPrefix string
+	// isExpired is set once getRemainingLifetime has returned zero.
+	isExpired bool
 }
 
 func (c *Config) newExport(name string, storeIDs []uint64, allowsLargeImage bool) *export {

@@ -107,11 +107,11 @@ func (c *Config) makeUploadRecord(uploaded *entry) message.ManifestRecord {
 	return record
 }
 
-// recordExports adds the extents of exports, which are in the store, to the manifest.
+// recordExports adds the extents of exports, which are in the store, to the manifest. It omits the expired exports.
 func (c *Config) recordExports(ctx context.Context, exports ...exportedJob) error {
 	batches := map[uint64]*manifest.Batch{}
 	for _, exported := range exports {
-		if len(exported.export.extents) == 0 {
+		if len(exported.export.extents) == 0 || c.getRemainingLifetime(exported.export) == 0 {
 			continue
 		}
 		storeID := exported.export.storeIDs[0]

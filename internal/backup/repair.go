@@ -96,5 +96,5 @@ func (c *Config) replaceChain(ctx context.Context, name string, storeIDs []uint6
 	if err := c.recordExports(ctx, exportedJob{export: exported}); err != nil {
 		return err
 	}
-	return exported.log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: exported.database.id, Added: []message.Extent{image.entry.Extent}, StoreID: exported.page.State.StoreID})
+	return exported.indexImage(ctx)
 }

@@ -555,11 +555,11 @@ func (u *Uploader) recordUpload(ctx context.Context, exported exportedJob) error
 		e.advance.Extents = append(e.advance.Extents, extent.entry.Extent)
 	}
 	if exported.kind == jobImage {
-		return e.log.UpdateExtents(ctx, &message.UpdateExtents{DatabaseID: e.database.id, Added: e.advance.Extents, StoreID: e.page.State.StoreID})
+		return e.indexImage(ctx)
 	} else if len(e.extents) == 0 && e.page.State.PendingVersion == 0 {
 		return nil
 	}
-	err := e.log.AdvanceBackup(ctx, &e.advance)
+	err := u.config.updateIndexBeforeExpiry(ctx, e, func(ctx context.Context) error { return e.log.AdvanceBackup(ctx, &e.advance) })
 	if err == nil && e.journalPrefix != "" {
 		// The collector deletes what remains.
 		_ = u.config.Store.deleteJournalParts(ctx, e.journalPrefix, func(string) bool { return true })

@@ -42,7 +42,7 @@ const (
 	SuccessorVersion Version = 6
 	// StorageReservationVersion adds message.SizeLimitReserved and message.LockOwner.ReservedSize.
 	StorageReservationVersion Version = 6
-	// TombstoneRecoveryVersion adds the forced recovery that precedes a tombstone to a backup store that has no record of it.
+	// TombstoneRecoveryVersion adds the forced recovery that precedes a tombstone to a backup store.
 	TombstoneRecoveryVersion Version = 6
 	// LockRequestAgeVersion adds message.LockOwner.TimeSinceRequest.
 	LockRequestAgeVersion Version = 6
