@@ -2,6 +2,8 @@ package backup
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -329,4 +331,36 @@ func TestDeletionOfANameCoversADatabaseThatMayBeLost(t *testing.T) {
 	} {
 		require.True(t, deletion.followsLostDatabase(database), cause)
 	}
+}
+
+func TestDeletionFollowsARecoveryThatTheCachedSettingsLack(t *testing.T) {
+	t.Parallel()
+	f, _ := newSettingFixture(t)
+	f.source.Cache.Merge(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion))
+	f.waitUntilUploaded()
+	f.stopUploader()
+	recovery, fetchError := clusterconfig.RecoveryState{Version: 1 << 40}, errors.New("the system range is unavailable")
+	queryConfig := f.config
+	queryConfig.Store = NewClusterStore(f.config, "first", SettingSource{
+		Cache: f.source.Cache,
+		Update: func(context.Context, func(*Setting) error) (clusterconfig.Settings, error) {
+			if fetchError != nil {
+				return nil, fetchError
+			}
+			return recovery.MakeSettings(), nil
+		},
+	}).MakeDeferredStore(nil)
+	queryConfig.Store.cluster.storesByURL.Store(f.coordinator.GetSetting().URL, f.openDirectory(f.directory))
+	writeTombstone := func(name string) error {
+		return NewReader(queryConfig).writeTombstones(t.Context(), name, map[kv.Version]int64{recovery.Version + 1: 1})
+	}
+	require.NoError(t, writeTombstone("before"), "a deletion needs no system range")
+
+	require.NoError(t, f.config.Store.RecordRangeRecovery(t.Context(), RangeRecovery{Version: recovery.Version}))
+	require.ErrorIs(t, writeTombstone("after"), kv.ErrHistoryUnavailable)
+	fetchError = nil
+	require.NoError(t, writeTombstone("after"))
+	recoveryVersions := map[string]kv.Version{}
+	require.NoError(t, f.config.Store.visitTombstones(t.Context(), "", func(found tombstone) { recoveryVersions[found.database.name] = found.recoveryVersion }))
+	require.Equal(t, map[string]kv.Version{"before": 0, "after": recovery.Version}, recoveryVersions)
 }

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
@@ -41,10 +42,30 @@ func (s *Store) ListRangeRecoveries(ctx context.Context) (recoveries []RangeReco
 
 // getLastRecoveryVersion includes a forced recovery that ran without the store. It is zero before clusterconfig.TombstoneRecoveryVersion.
 func (s *Store) getLastRecoveryVersion() kv.Version {
-	if s.cluster == nil || !s.cluster.source.Cache.IsActive(clusterconfig.TombstoneRecoveryVersion) {
+	if !s.recordsRecoveryOfTombstones() {
 		return 0
 	}
-	return clusterconfig.RecoveryKey.Get(s.cluster.source.Cache.GetSettings()).Version
+	return clusterconfig.RecoveryKey.Get(s.cluster.source.Cache.GetSettings().Merge(s.cluster.fetched.GetSettings())).Version
+}
+
+func (s *Store) recordsRecoveryOfTombstones() bool {
+	return s.cluster != nil && s.cluster.source.Cache.IsActive(clusterconfig.TombstoneRecoveryVersion)
+}
+
+// refreshLastRecovery fetches the settings if the store has a recovery above getLastRecoveryVersion. A storage node learns of a recovery
+// before that takes effect, but a query node only at its next poll.
+func (s *Store) refreshLastRecovery(ctx context.Context) error {
+	if !s.recordsRecoveryOfTombstones() {
+		return nil
+	}
+	recoveries, err := s.ListRangeRecoveries(ctx)
+	knownVersion := s.getLastRecoveryVersion()
+	if err != nil || !slices.ContainsFunc(recoveries, func(recovery RangeRecovery) bool { return recovery.Version > knownVersion }) {
+		return err
+	} else if _, err := s.cluster.FetchSetting(ctx); err != nil {
+		return fmt.Errorf("read the last recovery from the system range: %w", err)
+	}
+	return nil
 }
 
 // checkNoLostCommits returns kv.ErrHistoryGap if a forced recovery may have lost commits before target, which lies between the

@@ -168,6 +168,9 @@ func (r *Reader) writeTombstones(ctx context.Context, name string, deletionTimes
 	timeout := time.AfterFunc(probeTimeout, func() { cancel(errNoProgress) })
 	defer timeout.Stop()
 	storeIDs, err := r.config.loadStoreIDs(ctx)
+	if err == nil {
+		err = r.config.Store.refreshLastRecovery(ctx)
+	}
 	for id, deletionTime := range deletionTimes {
 		database, deletionTime := databaseKey{name: name, id: id}, cmp.Or(deletionTime, r.config.getTime())
 		if err == nil {
