@@ -7,10 +7,13 @@ import (
 
 // MayReduceAccess reports whether the state of the object with oid in changed may take a login, a privilege or a row from a role.
 func (c *Catalog) MayReduceAccess(changed *Catalog, oid OID) bool {
-	before, after := c.GetObject(oid), changed.GetObject(oid)
 	if oid == DatabaseOID {
-		before, after = c.GetDatabase(), changed.GetDatabase()
+		old, current := c.GetDatabase(), changed.GetDatabase()
+		// The database's record has the settings of its owner's role.
+		return old.losesPrivilege(&current.Header) || !slices.Equal(old.RoleSettings, current.RoleSettings) ||
+			!slices.Equal(old.RoleInDatabaseSettings, current.RoleInDatabaseSettings)
 	}
+	before, after := c.GetObject(oid), changed.GetObject(oid)
 	if role, isRole := before.(*Role); isRole {
 		return after == nil || role.mayLoseAccess(after.(*Role))
 	} else if before == nil || after == nil {
