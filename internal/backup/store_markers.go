@@ -69,6 +69,9 @@ func (s *Store) checkEpoch(ctx context.Context, setting Setting) error {
 		return nil
 	} else if exists, err := s.hasKey(ctx, s.makeEpochKey(setting)); exists || err != nil {
 		return err
+	} else if s.location == setting.NextURL && !setting.IsCopied {
+		return fmt.Errorf(`%w: %s has no %s; mount the store, or cancel the copy with "baltradb backup set-store %s"`,
+			errNoEpochMarker, s.location, s.makeEpochKey(setting), setting.URL)
 	}
 	return fmt.Errorf(`%w: %s has no %s; mount the store, or if it is lost, run "baltradb backup set-store --abandon-former"`,
 		errNoEpochMarker, s.location, s.makeEpochKey(setting))

@@ -361,3 +361,17 @@ func TestCommitWaitsForItsImageBeforeARoundHasSeenTheNextStore(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEqual(t, formerID, page.State.StoreID)
 }
+
+func TestErrorForALostTargetOfACopyAdvisesTheCancellation(t *testing.T) {
+	t.Parallel()
+	f, _ := newSettingFixture(t)
+	f.stopUploader()
+	next := t.TempDir()
+	require.NoError(t, f.setStore(next, ChangeByCopy))
+	require.NoError(t, os.RemoveAll(filepath.Join(next, "clusters")))
+	_, err := f.coordinator.loadStoreIDs(t.Context())
+	require.ErrorContains(t, err, "cancel the copy")
+	require.NoError(t, f.setStore(f.directory, ChangeByCopy))
+	_, err = f.coordinator.loadStoreIDs(t.Context())
+	require.NoError(t, err)
+}

@@ -3,7 +3,7 @@
 Promise (docs/backup.md, Deleted databases): after `range recover`, every `DELETE` of a missing name writes a tombstone, which covers a database whose
 creation was lost. docs/guarantees.md: no promise assumes synchronized clocks.
 
-Cause: the query node writes the tombstone, and Store.getLastRecoveryVersion reads its cached settings, which lack the recovery until their next poll.
+Cause: the query node writes the tombstone, and Store.getLastRecoveryVersion read only its cached settings, which lack the recovery until their next poll.
 recordPrecedingRecovery on the storage node then skips the existing tombstone, so only the wall time decides.
 Each query node deletes one name, since their polls are independent. CONTROL=1 waits for 2 s after the recovery.
 """
