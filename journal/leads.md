@@ -8,11 +8,11 @@ Cases are in test/bugs.
 | Lead | Verdict | Evidence |
 | --- | --- | --- |
 | `backup verify` replays no chain, so it would miss a row delta whose base value is wrong | Read only | Still true: verification.go compares checksums and the links of chains, as docs/backup.md says. No way to get a wrong base is known, and none was tried |
-| A listed snapshot cannot be restored after a recovery from a long-absent survivor, or after `--abandon-former` | Read only | `TestSnapshotSurvivesTheLostIndexUpdateOfACompaction` and backup/recovery_loses_listed_snapshot pass. The absence of a whole window was not run. The loss after `--abandon-former` is documented |
+| A listed snapshot cannot be restored after a recovery from a long-absent survivor, or after `--abandon-former` | Not reproduced | `TestSnapshotSurvivesTheLostIndexUpdateOfACompaction`, backup/recovery_loses_listed_snapshot and backup/old_survivor_loses_archived_snapshot pass, and random runs with briefly absent survivors restored every snapshot. The absence of a whole window was not run. The loss after `--abandon-former` is documented |
 | `backup restore` fails for a live database after an undated tombstone of format 2, or for a lost one whose name was reused | Read only | `TestUndatedTombstoneSparesTheNextDatabaseOfItsName` and `TestRestoreReturnsALostDatabaseWhoseNameWasReused` pass. The remaining triggers (a loss before the next upload, a manifest gap) were not run; by the code they give an explicit failure |
 | A database of a discarded run returns after an upgrade is rolled back to copies with the same store | Outside the assumptions | Not run again. docs/backup.md and docs/operations.md require an empty store; bugs/rollback-of-an-upgrade-mixes-chains.md |
 | Damage in the store goes unnoticed for days, and `backup verify` omits objects that only a timestamp needs | Read only | docs/backup.md#verify-the-backup states the pace and the omission. Not run |
-| The backup stops until the operator cancels, if either store fails during `set-store` | Read only | By design, every write goes to both stores during the copy; journal/backup-store-setting.md. Not run |
+| The backup stops until the operator cancels, if either store fails during `set-store` | Confirmed, as documented | One run for each store; journal/backup-store-setting.md. Canceling the copy, or `--abandon-former`, resumed it without a lost row. The error for a lost target advised `--abandon-former`, and now advises the cancellation |
 | `unsealed_urls` has an empty string after the first `set-store` | Read only | `abandonStore` now skips an empty URL. The outdated line in bugs/first-set-store-starts-no-backup.md is removed |
 | `status`, `node list` and `range list` show one side of a partition | Read only | Not run. A recovery no longer relies on that view: bugs/recovery-trusts-one-side-of-a-partition.md |
 | No S3 object can exceed 78 GiB | Fixed | Earlier; `TestCopyOfALargeObjectFitsInThePartsOfAnUpload` passes. bugs/s3-object-is-limited-to-78-gib.md |
@@ -23,8 +23,12 @@ Cases are in test/bugs.
 | One verification reported damage in an untouched store | Fixed | Probably the race with the collection of a manifest log: test/bugs/backup/verify_reports_collected_manifest_log. It remains before the finalization. |
 | `--skip-snapshots` may write no `restores/` marker | Not reproduced | It was written in 3 of 3 runs, in the target's store. |
 | A survivor that missed the first `set-store` revives a deleted database | Outside the assumptions | It returned only with `--accept-old-disk` and no `--backup-url`, which the manual requires there. |
-| `buildChain` may prefer a collected duplicate; `awaitsHomeReplicas` compares a foreign ID with local versions | Not tried | Random runs with collections and restores showed nothing, but targeted neither. |
-| A node that is paused beyond the window may index a collected image; a later base image may never complete | Not tried | |
+| `buildChain` may prefer a collected duplicate | Not reproduced | 6 runs of 9 collections with a window of 1 h, and a leader that paused 0 to 12 ms after it had created an object. Every verification and restore passed. It was not confirmed that each pause left a duplicate. |
+| `awaitsHomeReplicas` compares a foreign ID with local versions | Fixed | Earlier; backup/imported_database_loses_replaced_rows_early passes. `followsRecoveryOf` had the same mistake: bugs/deletion-of-lost-database-is-undone.md |
+| A node that is paused beyond the window may index a collected image | Fixed | Reproduced in 3 of 3 runs, and on 063643c6: bugs/resumed-node-indexes-collected-object.md |
+| A later base image may never complete | Confirmed, as documented | In one run, an optional image of 80 MB on a link of 60 kB/s was unfinished after 20 minutes. It was not repeated in the 4 minutes after the link became fast, and no metric showed a failure. The chain stayed whole, and a restore returned equal rows. |
+| The first `backup verify` after `--abandon-former` reports the former store's objects as damaged | Confirmed, and now documented | 4 of 4 runs; the second exits with 0. The index still names those objects. Ignoring those that are older than the store's identity would also hide real losses after `--moved`, which leaves the same markers. |
+| After `set-store --moved` of a renamed directory, the former path stays an `unsealed_url` | Confirmed, and now documented | Inferred from two waits of 90 s. `trySealing` cannot tell that path from an unmounted store. |
 
 ## Storage
 
@@ -86,6 +90,7 @@ Cases are in test/bugs.
 | A crash forgets 10 s of the daily count of autoscaled work | Read only | Documented in docs/budgets.md#autoscaling. It favors the tenant. |
 | Small blocks exceed the storage ceiling | Fixed | Read bugs/small-blocks-exceed-storage-ceiling.md (`TestSmallBlocksTogetherStayWithinTheStorageCeiling`). |
 | A `jsonb` parameter of 10 MB over HTTP gets 53200 on a node of 1 GiB | Fixed | Objects fit up to 14.3 MB on the release, 8.7 MB before the fix and 14.3 MB after it. `TestDecodedRequestLeavesMemoryToItsParameter` |
+| Open blocks exceed the storage ceiling without a fault | Confirmed, and now documented | 24 blocks of 40 inserts of 22 kB committed 21,120,000 of 20,971,520 bytes. By the code, a large block reserves again only after 1/32 of its writes (`isMeasuredLately`), which allows 660,000 bytes here and keeps the time of its measurements linear. |
 
 ## SQL
 

@@ -76,3 +76,27 @@ An independent tester (a model) of the operator's tools found it.
 **Cost.** Before the finalization, one read of the system range for each reduction of access, or 1 s while that range is unavailable. The cached version decides then.
 
 **Tests.** `TestRequiredUploadFollowsAFinalizationThatTheCacheLacks`, test/bugs/backup/revocation_after_finalization_precedes_upload.
+
+## The owner's settings
+
+An independent tester (a model) of the operator's tools found that `ALTER ROLE CURRENT_USER SET` did not wait for the owner.
+
+**Cause.** The owner's settings are in the database's record, of which `MayReduceAccess` compared only the privileges.
+
+**Fix.** It compares those settings too, at the cost of one upload for each change. `ALTER DATABASE ... SET` does not wait.
+
+**Test.** `TestOnlyReductionsOfAccessWaitForTheBackup`.
+
+## Open
+
+A reduction that commits while the backup is failing is lost if the cluster is lost before the store returns. No code can store it meanwhile, so only the answer can change. These answers were considered, and none was built:
+
+- **Refusing the statement.** Access would stay open throughout the outage, when its owner most needs to end it.
+- **Waiting until the store returns, or `40003` after the commit.** The reduction takes effect, but every migration with a `REVOKE`, a policy or a change of owner hangs or fails throughout the outage.
+  Its tool then repeats DDL that has committed, or marks the migration as broken. 063643c6 promises that commits continue, and programs rely on that.
+- **A warning.** Drivers and migration tools rarely show one, and the reduction is lost all the same.
+
+The loss needs a second failure during the outage, and loses every other commit of that time too. `restorable_through` shows when the backup has the reduction, and `BackupBehind` alerts meanwhile.
+The admin API can give 503 in this situation because each of its requests can be repeated.
+
+**Test.** test/bugs/backup/revocation_during_outage_precedes_upload.
