@@ -84,6 +84,12 @@ func (c *parentCheck) verify(environment *Environment) error {
 	return requireParent(environment, key, c.reference, c.values)
 }
 
+// precedesParentWrite reports whether the parent's key was written after the child. verify reports a key that cannot be encoded.
+func (c *parentCheck) precedesParentWrite(environment *Environment) bool {
+	key, err := appendRequiredKey(environment, nil, c.reference, c.values)
+	return err == nil && environment.Txn.IsWrittenSince(key, c.writtenAt)
+}
+
 // isRewritten reports whether the child has been updated or deleted since the write that queued c.
 func (c *parentCheck) isRewritten(environment *Environment) bool {
 	return c.rowKey != nil && environment.Txn.IsWrittenSince(c.rowKey, c.writtenAt)

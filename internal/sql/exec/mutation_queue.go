@@ -16,6 +16,10 @@ type constraintWork struct {
 	removals     []*removal
 	parentChecks []queuedParentCheck
 	keyChecks    []keyCheck
+	// orderedChecks run at their positions among the removed keys, whereas parentChecks follow the whole cascade.
+	orderedChecks []queuedParentCheck
+	// examinedCount is the number of parentChecks that have preceded a batch of removals.
+	examinedCount int
 }
 
 // queuedParentCheck follows the removed keys whose sequenceNumber is at most removedKeyCount.
@@ -101,6 +105,12 @@ func (q *mutationQueue) takeWork() constraintWork {
 
 // finish runs the queued work. A referential action can queue more.
 func (q *mutationQueue) finish() error {
+	if q.hasMultipleWriters() {
+		q.orderChecks()
+		for i := range q.calls {
+			q.calls[i].precedingWork.orderChecks()
+		}
+	}
 	for index := 0; ; index++ {
 		for index == len(q.calls) && len(q.removals) > 0 {
 			if err := q.runRemovals(&q.constraintWork); err != nil {
@@ -128,6 +138,19 @@ func (q *mutationQueue) finish() error {
 	}
 }
 
+// hasMultipleWriters reports whether the statement has attached more than one writer, as several writes in WITH do.
+func (q *mutationQueue) hasMultipleWriters() bool {
+	isAttached := func(writer *tableWriter) bool { return writer.environment != nil }
+	first := slices.IndexFunc(q.writers, isAttached)
+	return slices.ContainsFunc(q.writers[first+1:], isAttached)
+}
+
+// orderChecks turns parentChecks into orderedChecks. It must precede the first action: actions are grouped by foreign key, so the
+// positions of the checks that they queue differ from PostgreSQL's. An ordered check can cost a round trip for each removed key.
+func (w *constraintWork) orderChecks() {
+	w.orderedChecks, w.parentChecks = w.parentChecks, nil
+}
+
 // closeTransitions makes a later cascade start the event of call again, with new transition tables and statement triggers.
 func (q *mutationQueue) closeTransitions(call TriggerCall) {
 	if call.Transitions == nil {
@@ -144,10 +167,18 @@ func (q *mutationQueue) closeTransitions(call TriggerCall) {
 	}
 }
 
-// runRemovals takes the removals and the parent checks from work, which form one level of a cascade.
+// runRemovals takes the removals and orderedChecks from work, which form one level of a cascade. One of parentChecks that PostgreSQL
+// queues before the removal of its parent runs first, because the action would delete or change the child, and so cancel the check.
 func (q *mutationQueue) runRemovals(work *constraintWork) error {
-	removals, checks := work.removals, work.parentChecks
-	work.removals, work.parentChecks = nil, nil
+	for ; work.examinedCount < len(work.parentChecks); work.examinedCount++ {
+		if check := &work.parentChecks[work.examinedCount]; check.precedesParentWrite(q.environment) {
+			if err := check.verify(q.environment); err != nil {
+				return err
+			}
+		}
+	}
+	removals, checks := work.removals, work.orderedChecks
+	work.removals, work.orderedChecks = nil, nil
 	return q.enforceRemovals(removals, checks)
 }
 
@@ -196,7 +227,15 @@ func (q *mutationQueue) runWork(work constraintWork) error {
 			return err
 		}
 	}
-	return q.runParentChecks(work.parentChecks)
+	if err := q.runParentChecks(work.orderedChecks); err != nil {
+		return err
+	}
+	for i := range work.parentChecks {
+		if err := work.parentChecks[i].verify(q.environment); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // checkTablesUnchanged fails if a function or trigger has altered a table while the statement was writing it.
