@@ -14,6 +14,7 @@
 | cursor_loses_rows_after_setting_change, for_loop_loses_rows_after_setting_change | The rows of neither tenant | Storage tested the first value of a stable filter, and the query node the current one. | The scan reads again from its last key once that value changes (`scanPosition`), and then leaves the test to the query node. A correlated scan leaves such tests to the query node. |
 | sorted_routine_cursor_reevaluates_select_list (a regression) | Later rows used the loop's time zone | The select list was above the sort. | Built-in and inlinable calls are evaluated before the first row, if the first key is a column whose order no index has. |
 | routine_cursor_sorted_by_expression_reevaluates_select_list (a regression) | The same | That rule knew only columns. | It covers aggregates, window functions and expressions over columns that no expression index reads (`TestSQL/plpgsql/cursors_sorted_by_expression`). |
+| loop_sorted_by_constant_case_evaluates_unfetched_rows (a regression) | A row that is never fetched gave an error | PostgreSQL folds a `CASE` over parameters to an indexed column. | A key with a `CASE` or `COALESCE` whose first argument is constant counts as possibly indexed. If PostgreSQL sorts after all, later rows here use the later settings. |
 | cursor_ignores_implicit_setting_reads | Text in an earlier `IntervalStyle`, precision or path | The watch knew no casts to text. | It records them. |
 
 A comparison with PostgreSQL, and the plans' code, showed three siblings. A locking query, a join or a correlated subquery reads a batch of rows ahead, which lost all later rows if both tables had a policy. It gives `0A000` once the batch's last row fails its filter (`readAheadCheck`).

@@ -494,6 +494,9 @@ func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
 // isUnindexedExpr reports whether key is computed from an aggregate, a window function or columns of tables, and no index begins with an
 // expression that can read those columns.
 func (q *queryPlanner) isUnindexedExpr(key *plan.Expr) bool {
+	if key.Contains(hasConstantSelector) {
+		return false
+	}
 	if key.ContainsKind(plan.ExprAggregate) || key.ContainsKind(plan.ExprWindow) || key.IsVolatile() {
 		return true
 	}
@@ -512,6 +515,13 @@ func (q *queryPlanner) isUnindexedExpr(key *plan.Expr) bool {
 		}
 	})
 	return columns.IsEmpty()
+}
+
+// hasConstantSelector reports whether expr is a CASE or COALESCE whose first argument depends only on constants and parameters.
+// PostgreSQL can fold it to an indexed column, or to a constant that leaves the order to the next key.
+func hasConstantSelector(expr *plan.Expr) bool {
+	return (expr.Kind == plan.ExprCase || expr.Kind == plan.ExprCoalesce) &&
+		expr.Args[0].GetVolatility() == builtins.Immutable && expr.Args[0].CollectColumns().IsEmpty()
 }
 
 // hasExpressionIndex reports whether an index of table begins with an expression and depends on the column with columnID.
