@@ -91,6 +91,10 @@ func (b *chainBuilder) buildChain() ([]message.Extent, error) {
 // findChainEndTime returns the time of the first forced recovery above cursor in the gap that image ends. The chain to cursor holds the
 // uploaded commits that it has lost, and serves any earlier time. Without such a recovery, the result is the start of the gap.
 func (b *chainBuilder) findChainEndTime(image message.Extent, cursor kv.Version) int64 {
+	if cursor == b.image.To && cursor == image.FirstVersion && b.image.Object.IsArchive {
+		// A long first image is recorded before its changes, of which the survivor may have some.
+		return image.FirstTime
+	}
 	var times []int64
 	for _, recovery := range b.recoveries {
 		if cursor < recovery.Version && recovery.Version <= image.To && image.FirstTime <= recovery.Time {

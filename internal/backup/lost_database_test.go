@@ -360,7 +360,10 @@ func TestDeletionFollowsARecoveryThatTheCachedSettingsLack(t *testing.T) {
 	require.ErrorIs(t, writeTombstone("after"), kv.ErrHistoryUnavailable)
 	fetchError = nil
 	require.NoError(t, writeTombstone("after"))
+	recordedVersion := recovery.Version
+	recovery.Version *= 2
+	require.NoError(t, writeTombstone("unrecorded"))
 	recoveryVersions := map[string]kv.Version{}
 	require.NoError(t, f.config.Store.visitTombstones(t.Context(), "", func(found tombstone) { recoveryVersions[found.database.name] = found.recoveryVersion }))
-	require.Equal(t, map[string]kv.Version{"before": 0, "after": recovery.Version}, recoveryVersions)
+	require.Equal(t, map[string]kv.Version{"before": 0, "after": recordedVersion, "unrecorded": recovery.Version}, recoveryVersions)
 }

@@ -52,10 +52,15 @@ func (s *Store) recordsRecoveryOfTombstones() bool {
 	return s.cluster != nil && s.cluster.source.Cache.IsActive(clusterconfig.TombstoneRecoveryVersion)
 }
 
-// refreshLastRecovery fetches the settings if the store has a recovery above getLastRecoveryVersion. A storage node learns of a recovery
-// before that takes effect, but a query node only at its next poll.
+// refreshLastRecovery fetches the settings. A storage node learns of a recovery before that takes effect, but a query node only at its
+// next poll. An unavailable system range is an error only if the store has a recovery above getLastRecoveryVersion.
 func (s *Store) refreshLastRecovery(ctx context.Context) error {
 	if !s.recordsRecoveryOfTombstones() {
+		return nil
+	}
+	fetchContext, cancel := context.WithTimeout(ctx, maxAnswerDelay)
+	defer cancel()
+	if _, err := s.cluster.FetchSetting(fetchContext); err == nil {
 		return nil
 	}
 	recoveries, err := s.ListRangeRecoveries(ctx)

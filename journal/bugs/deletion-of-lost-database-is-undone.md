@@ -28,7 +28,7 @@ Another tester (a model) showed that with test/bugs/backup/recovery_loses_succes
 
 **Cost.** Three more requests for each tombstone after a recovery. A restore asks needlessly for a lost database if the tombstone of its imported predecessor reaches the store only after the recovery.
 
-**Limits.** From reading the code: the tombstone's time still decides after a rollback, before the finalization, and in the second before a query node's settings have a recovery that ran without the store.
+**Limits.** From reading the code: the tombstone's time still decides after a rollback, before the finalization, and directly after a recovery without the store, if the system range does not answer within a second.
 
 **Tests.** `TestDeletionWithALateClockCoversALostDatabase`, `TestDeletionWithALateClockFollowsAnUnrecordedRecovery`, and in test/bugs/backup, late_clock_at_deletion_revives_lost_database and late_clock_after_recovery_without_store_revives_database.
 
@@ -38,8 +38,10 @@ An independent tester (a model) of the backup found this regression of the fix a
 
 **Cause.** The query node that writes a tombstone learned of the recovery up to a second after `range recover` had returned, and so recorded none.
 
-**Fix.** It first lists the store's recoveries, whose records precede their effects, and fetches the settings if one is above the last that it knows. The settings still decide, because a recorded recovery may have failed.
+**Fix.** It first fetches the settings. If that fails within a second, it lists the store's recoveries, whose records precede their effects, and requires the settings if one is above the last that it knows.
 
-**Cost.** One listing for each `DELETE`. After a recorded recovery that has failed, and until the next one, each also reads the system range, and gets 503 while that is unavailable.
+**A failed attempt.** Fetching them only for such a record missed a recovery without the store.
+
+**Cost.** One read of the system range for each `DELETE`, or 1 s while that range is unavailable. After a recorded recovery that has failed, and until the next one, a `DELETE` gets 503 then.
 
 **Tests.** `TestDeletionFollowsARecoveryThatTheCachedSettingsLack`, test/bugs/backup/deletion_directly_after_recovery_is_undone.

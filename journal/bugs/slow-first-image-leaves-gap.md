@@ -46,3 +46,17 @@ unless the image has at most 4 MiB. The manifest records the image before the up
 **Limit,** as read in the code. Nothing spools during the upload of a shared object, which holds the images of up to 4 MiB, during that of the spooled changes, or during the completion of an image that closes a gap. A gap follows if one of those takes over 10 minutes.
 
 **Tests.** `TestFirstImageKeepsItsHistoryWhileItsCommitIsBlocked`, and in test/bugs/backup, buffered_first_image_leaves_gap and uploaded_first_image_is_not_restored.
+
+## A recovery between the image and its changes
+
+An independent tester (a model) of the backup found this regression of the fix above.
+
+**How it showed.** `backup restore --timestamp` exited with 0, and returned only the image for a time at which the survivor had later commits.
+
+**Cause.** An extent in the gap of a recovery counted as proof that the store had all commits until then. The image's first record is no such proof.
+
+**Fix.** An archived image at the first version of the gap, with no extent after it, serves no time in that gap.
+
+**Cost.** Such a time is also refused for a large clone without commits, if the survivor has missed the record of its first upload.
+
+**Tests.** `TestFirstImageWithoutItsChangesServesNoTimeInTheGapOfARecovery`, test/bugs/backup/timestamp_after_first_image_omits_surviving_commits.
