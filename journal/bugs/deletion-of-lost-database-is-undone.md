@@ -45,3 +45,15 @@ An independent tester (a model) of the backup found this regression of the fix a
 **Cost.** One read of the system range for each `DELETE`, or 1 s while that range is unavailable. After a recorded recovery that has failed, and until the next one, a `DELETE` gets 503 then.
 
 **Tests.** `TestDeletionFollowsARecoveryThatTheCachedSettingsLack`, test/bugs/backup/deletion_directly_after_recovery_is_undone.
+
+## Behind a revived predecessor
+
+An independent tester (a model) of the backup found it, also on 063643c6.
+
+**Cause.** A recovery without the store returned a deleted database, and lost its successor. The next `DELETE` only repeated the predecessor's tombstone, whose ID is below the successor's versions.
+
+**Fix.** The deletion of a database that has been through a recovery also deletes its own version as an ID, as a second `DELETE` would.
+
+**Cost.** One more key and tombstone for each such deletion.
+
+**Test.** test/bugs/backup/deletion_of_predecessor_revives_lost_successor.

@@ -47,7 +47,7 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 	case pending.decision == nil && !pending.changesHeader && !pending.isLogged, !home.isHome, bytes.Equal(a.tenant.prefix, keys.SystemPrefix):
 		return version
 	case pending.changesHeader && pending.header == nil:
-		a.logDeletionLocked(pending)
+		a.logDeletionLocked(pending, version)
 		return version
 	case listener == nil && home.backup.HasGap:
 		home.loggedAt = max(home.loggedAt, version)
@@ -97,12 +97,23 @@ func (a *attempt) describeChange(pending *proposal, version kv.Version) message.
 }
 
 // logDeletionLocked stores the obligation to upload a tombstone, which does not expire.
-func (a *attempt) logDeletionLocked(pending *proposal) {
+func (a *attempt) logDeletionLocked(pending *proposal, version kv.Version) {
 	listener, name, databaseID := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix), a.header.GetCreationVersion()
-	writeDeletion(&a.writer, listener, a.tenant.prefix, databaseID, listener != nil || a.view.backup.StoreID != 0)
+	databaseIDs := []kv.Version{databaseID}
+	if a.header.RecoveryVersion != 0 {
+		// A forced recovery may have lost a successor of the database, which version covers as in deleteAbsentDatabase.
+		databaseIDs = append(databaseIDs, version)
+	}
+	for _, id := range databaseIDs {
+		writeDeletion(&a.writer, listener, a.tenant.prefix, id, listener != nil || a.view.backup.StoreID != 0)
+	}
 	if listener != nil {
 		state := addPendingDeletion(a.view.backup, listener)
-		pending.reportToBackup = func() { listener.ObserveDeletion(name, databaseID, state) }
+		pending.reportToBackup = func() {
+			for _, id := range databaseIDs {
+				listener.ObserveDeletion(name, id, state)
+			}
+		}
 	}
 	a.view.backup = message.BackupState{}
 	a.recordUploadLocked(newVersion)

@@ -5,8 +5,8 @@ store, and a `GET` with 404 confirms it once the store is back.
 
 Promise (docs/backup.md, Deleted databases): that 404 confirms the deletion, and no restore creates the database again from that cluster's backup.
 
-Cause: the deletion only repeats the tombstone of the predecessor, whose ID is below the lost successor's versions. Only deleteAbsentDatabase
-writes a tombstone with the deletion's own version in a recovered range. CONTROL=1 confirms with a second `DELETE`.
+Cause: the deletion only repeated the tombstone of the predecessor, whose ID is below the lost successor's versions. Only deleteAbsentDatabase
+wrote a tombstone with the deletion's own version in a recovered range. CONTROL=1 confirms with a second `DELETE`.
 """
 import os
 
