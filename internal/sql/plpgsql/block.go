@@ -201,6 +201,10 @@ func (p *bodyParser) parseCopiedType(names, terminators []string) *types.Type {
 		return resolved
 	}
 	p.readText(terminators...)
+	// A polymorphic type remains only in the validation at CREATE FUNCTION.
+	if resolved.IsPolymorphic() || resolved.Element != nil {
+		return resolved
+	}
 	if resolved.GetArrayType() == nil {
 		p.failf(sqlstate.UndefinedObject, "could not find array type for data type %s", resolved)
 	}

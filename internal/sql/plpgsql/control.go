@@ -275,7 +275,7 @@ func (p *bodyParser) parseForeachHeader() iterator {
 		p.advance()
 	}
 	isSliced := sliceDimensionCount > 0
-	if isSliced && p.program.variables[targets[0].slot].declaredType.Element == nil {
+	if targetType := p.program.variables[targets[0].slot].declaredType; isSliced && targetType.Element == nil && !targetType.IsPolymorphic() {
 		p.failf(sqlstate.DatatypeMismatch, "FOREACH ... SLICE loop variable must be of an array type")
 	}
 	p.expect("in", "array")
