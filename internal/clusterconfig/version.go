@@ -40,7 +40,7 @@ const (
 	RequiredUploadVersion Version = 6
 	// SuccessorVersion adds the procedure that lists a node's replaced peers.
 	SuccessorVersion Version = 6
-	// StorageReservationVersion adds message.SizeLimitReserved and message.LockOwner.ReservedSize.
+	// StorageReservationVersion adds message.SizeLimitReserved, message.SizeLimitRestored and message.LockOwner.ReservedSize.
 	StorageReservationVersion Version = 6
 	// TombstoneRecoveryVersion adds the forced recovery that precedes a tombstone to a backup store.
 	TombstoneRecoveryVersion Version = 6

@@ -513,6 +513,57 @@ func TestRollbackToSavepointKeepsTheStorageReservation(t *testing.T) {
 	}
 }
 
+func TestGrowthBeyondTheReservationStaysWithinTheStorageCeiling(t *testing.T) {
+	const budgetSize, rowSize, blockCount = 1 << 20, 900_000, 5
+	cluster := storagetest.NewCluster(t)
+	database := cluster.AddDatabase("test")
+	setBudget(t, cluster, 1e9, 1e9, budgetSize)
+	var blocks []kv.Txn
+	for key := range blockCount {
+		block := beginTxn(database, true)
+		require.NoError(t, errors.Join(block.Put(makeKey(key), make([]byte, rowSize)), block.Check(ctx)))
+		blocks = append(blocks, block)
+	}
+	cluster.Restart()
+	for key, block := range blocks {
+		savepoint := block.Savepoint()
+		require.NoError(t, errors.Join(block.Put(makeKey(key), make([]byte, 200_000)), block.Check(ctx)))
+		block.RollbackTo(savepoint)
+	}
+	commitWithinStorageCeiling(t, cluster, append(blocks, openBlocksUntilRefusal(t, cluster, 1000, rowSize)...), budgetSize)
+}
+
+func TestEstimatedGrowthRefusesNoRewrite(t *testing.T) {
+	const budgetSize, rowSize, blockCount = 8 << 20, 100_000, 20
+	cluster := storagetest.NewCluster(t)
+	database := cluster.AddDatabase("test")
+	setBudget(t, cluster, 1e9, 1e9, budgetSize)
+	for key := range blockCount {
+		require.NoError(t, runImplicit(database, func(txn kv.Txn) error { return txn.Put(makeKey(key), make([]byte, rowSize)) }))
+	}
+	var blocks []kv.Txn
+	rewriteRow := func(key, writeCount int) {
+		for range writeCount {
+			require.NoError(t, errors.Join(blocks[key].Put(makeKey(key), make([]byte, rowSize)), blocks[key].Check(ctx)))
+		}
+	}
+	// The sum of the estimates exceeds the ceiling.
+	for key := range blockCount {
+		blocks = append(blocks, beginTxn(database, true))
+		rewriteRow(key, 16)
+	}
+	// A replaced write of more than the estimate makes each block measure its growth, which releases the estimate.
+	for key, block := range blocks[:4] {
+		require.NoError(t, block.Put(makeKey(key), make([]byte, 2<<20)))
+		rewriteRow(key, 1)
+	}
+	insertingBlocks := openBlocksUntilRefusal(t, cluster, 1000, 5<<20)
+	require.Len(t, insertingBlocks, 2)
+	for _, block := range append(insertingBlocks, blocks...) {
+		requireCommit(t, block)
+	}
+}
+
 func TestReturningLeaderDiscardsStorageReservationsOfItsEarlierTerm(t *testing.T) {
 	const budgetSize, rowSize = 1 << 20, 900_000
 	cluster := storagetest.NewCluster(t)

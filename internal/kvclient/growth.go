@@ -41,8 +41,8 @@ type growth struct {
 	checkedSize int64
 	// reservedSize is the growth that home has last accepted.
 	reservedSize int64
-	// hasReservation is set once reservedSize has been positive. A rollback to a savepoint can restore that growth.
-	hasReservation bool
+	// hasAcceptedGrowth is set with reservedSize. isRestored is set while a later rollback to a savepoint may have restored a larger growth.
+	hasAcceptedGrowth, isRestored bool
 	// unreservedSize is the part of budgetState.unreservedSize that is this transaction's.
 	unreservedSize int64
 	// increment is nil unless it covers every write since the last measurement.
@@ -179,6 +179,7 @@ func (g *growth) invalidateMeasurement() {
 		g.releaseBufferedSize()
 	}
 	g.measuredSize, g.addedSize, g.increment = 0, g.bufferedSize, nil
+	g.isRestored = g.hasAcceptedGrowth
 }
 
 // mayExceedStorageBudget reports whether the upper bound on the growth does not fit, or home refuses all writes.
@@ -204,7 +205,7 @@ func (g *growth) checkStorageBudget(ctx context.Context) error {
 	return nil
 }
 
-// admitGrowth reserves twice the upper bound on the growth while that is far from the budget, and otherwise measures it.
+// admitGrowth reserves twice the upper bound on the growth while that is far from the budget and home accepts it, and otherwise measures it.
 func (g *growth) admitGrowth(ctx context.Context, isMeasuredLately bool) error {
 	if isMeasuredLately {
 		if isFitting, err := g.fitsByIncrement(ctx); isFitting || err != nil {
@@ -212,7 +213,9 @@ func (g *growth) admitGrowth(ctx context.Context, isMeasuredLately bool) error {
 		}
 	}
 	if size := 2 * g.getBound(); 2*size < g.txn.database.budget.getFreeSize() && !g.mayExceedStorageBudget() {
-		return g.reserveGrowth(ctx, &message.CheckGrowth{SizeDelta: size})
+		if err := g.reserveGrowth(ctx, &message.CheckGrowth{SizeDelta: size}); !sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) {
+			return err
+		}
 	}
 	decision, err := g.txn.makeDecision(ctx)
 	if err != nil {
@@ -229,8 +232,12 @@ func (g *growth) getSizeLimit() message.SizeLimit {
 	case t.locks.options.IgnoresStorageBudget:
 		return message.SizeLimitNone
 	case isChecked && t.locks.isInteractive():
-		if g.hasReservation && t.database.client.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
-			return message.SizeLimitReserved
+		if t.database.client.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
+			if g.isRestored {
+				return message.SizeLimitRestored
+			} else if g.reservedSize > 0 {
+				return message.SizeLimitReserved
+			}
 		}
 		return message.SizeLimitNone
 	case isChecked || t.meter.IsCommitting():
@@ -277,7 +284,7 @@ func (g *growth) reserveGrowth(ctx context.Context, check *message.CheckGrowth) 
 	err := g.txn.call(ctx, g.txn.database.prefix, &message.Request{Body: check}, new(message.Response))
 	if err == nil {
 		g.reservedSize = check.SizeDelta - check.DroppedSize
-		g.hasReservation = g.hasReservation || g.reservedSize > 0
+		g.hasAcceptedGrowth, g.isRestored = true, false
 		g.setUnreservedSize(0)
 	}
 	return err

@@ -18,10 +18,14 @@ const (
 	SizeLimitNone
 	// SizeLimitReserved is SizeLimitNone for a block that has reserved its growth. If home has lost that reservation, the ceiling applies.
 	SizeLimitReserved
+	// SizeLimitRestored is SizeLimitReserved after a rollback to a savepoint. The ceiling applies to the growth beyond the reservation.
+	SizeLimitRestored
 )
 
 // IsCheckedAtStatements reports whether the storage budget does not apply to the commit.
-func (l SizeLimit) IsCheckedAtStatements() bool { return l == SizeLimitNone || l == SizeLimitReserved }
+func (l SizeLimit) IsCheckedAtStatements() bool {
+	return l == SizeLimitNone || l == SizeLimitReserved || l == SizeLimitRestored
+}
 
 // Decision is what home records of any commit, besides its outcome.
 type Decision struct {
@@ -199,6 +203,9 @@ type CheckGrowth struct {
 	Decision
 	SizeDelta int64
 }
+
+// IsEstimate reports whether SizeDelta is only an upper bound on the growth. A measured growth comes with its WrittenSize.
+func (b *CheckGrowth) IsEstimate() bool { return b.WrittenSize == 0 && b.SizeDelta > 0 }
 
 // GetType implements Body.
 func (*CheckGrowth) GetType() Type { return TypeCheckGrowth }

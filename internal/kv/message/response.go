@@ -77,7 +77,7 @@ const (
 	StatusDiskFull
 	// StatusRowExceedsMemory refuses a huge row, whose command a node with less than the advised memory could not hold.
 	StatusRowExceedsMemory
-	// StatusReservationLost refuses a commit with SizeLimitReserved, whose space other transactions have taken.
+	// StatusReservationLost refuses a commit with SizeLimitReserved or SizeLimitRestored, whose space other transactions have taken.
 	StatusReservationLost
 )
 

@@ -89,14 +89,14 @@ func (a *attempt) adoptLocksLocked(home *view) error {
 	// Another leader may have given away the space of an earlier term's reservations. Before StorageReservationVersion,
 	// a handover does not carry them, so those of open blocks must stay for a split or a merge.
 	if a.server.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
-		clear(a.tenant.reservedSizes)
+		clear(a.tenant.reservations)
 	}
 	a.tenant.deleteEndedReservationsLocked()
 	if a.tenant.locks != nil {
 		a.tenant.locks.Import(stored.LockOwners, home.leader.startedAt, a.now)
 		for _, owner := range stored.LockOwners {
 			if owner.ReservedSize > 0 {
-				a.tenant.reserveSizeLocked(owner.TxnID, owner.ReservedSize)
+				a.tenant.reserveSizeLocked(owner.TxnID, storageReservation{size: owner.ReservedSize})
 			}
 		}
 		a.finishLockWorkLocked(0)
@@ -267,7 +267,7 @@ func (t *tenant) storeLocks(rangeLeader *leader) (isProposed bool) {
 	owners := slices.DeleteFunc(t.locks.Export(now), func(owner message.LockOwner) bool { return isDecided[owner.TxnID] })
 	if rangeLeader.server.config.Settings.IsActive(clusterconfig.StorageReservationVersion) {
 		for index := range owners {
-			owners[index].ReservedSize = t.reservedSizes[owners[index].TxnID]
+			owners[index].ReservedSize = t.reservations[owners[index].TxnID].size
 		}
 	}
 	if !rangeLeader.server.config.Settings.IsActive(clusterconfig.LockRequestAgeVersion) {

@@ -21,71 +21,86 @@ const measurementPollInterval = 10 * time.Millisecond
 
 var errDatabaseFull = errors.New("write exceeds the storage budget")
 
+// storageReservation is the part of the ceiling that a block holds.
+type storageReservation struct {
+	// size is the last estimate or measurement of the growth, and at least maxMeasuredSize.
+	size int64
+	// maxMeasuredSize stays reserved, because a rollback to a savepoint can restore that growth without a request.
+	maxMeasuredSize int64
+}
+
 // checkGrowth answers a statement whose transaction is large, one of many, or close to a limit on storage. The growth of a block
-// stays reserved for as long as it holds locks, so that its commit needs no check. A reservation never shrinks,
-// because a rollback to a savepoint can restore any earlier growth without a request.
+// stays reserved for as long as it holds locks, so that its commit needs no check.
 func (a *attempt) checkGrowth(check *message.CheckGrowth) error {
 	if err := a.checkStorageBudget(&check.Decision, check.SizeDelta); err != nil {
 		return err
 	}
 	growth := check.SizeDelta - check.DroppedSize
 	return a.withLock(func() error {
-		if growth <= 0 {
-			return nil
-		}
-		previousSize, requiredSize := a.tenant.reservedSizes[a.request.TxnID], growth
-		delete(a.tenant.reservedSizes, a.request.TxnID)
+		reservation, requiredSize := a.tenant.reservations[a.request.TxnID], growth
+		delete(a.tenant.reservations, a.request.TxnID)
 		if growth <= storageGraceSize {
 			requiredSize += unreservedAllowance
 		}
-		if a.exceedsCeilingLocked(requiredSize) {
+		if growth > 0 && a.exceedsCeilingLocked(requiredSize) {
 			// The block can still commit its earlier writes, after a rollback to a savepoint.
-			if previousSize > 0 {
-				a.tenant.reserveSizeLocked(a.request.TxnID, previousSize)
+			a.tenant.reserveSizeLocked(a.request.TxnID, reservation)
+			if check.IsEstimate() {
+				return message.StatusStorageFull // The query node measures the growth next, so the statement is not yet refused.
 			}
 			return a.refuseWriteLocked()
 		}
-		a.tenant.reserveSizeLocked(a.request.TxnID, max(growth, previousSize))
+		if !check.IsEstimate() {
+			reservation.maxMeasuredSize = max(reservation.maxMeasuredSize, growth)
+		}
+		reservation.size = max(reservation.maxMeasuredSize, growth)
+		a.tenant.reserveSizeLocked(a.request.TxnID, reservation)
 		return nil
 	})
 }
 
-func (t *tenant) reserveSizeLocked(txnID uint64, size int64) {
-	if t.reservedSizes == nil {
-		t.reservedSizes = map[uint64]int64{}
+// reserveSizeLocked ignores an empty reservation.
+func (t *tenant) reserveSizeLocked(txnID uint64, reservation storageReservation) {
+	if reservation.size == 0 {
+		return
 	}
-	t.reservedSizes[txnID] = size
+	if t.reservations == nil {
+		t.reservations = map[uint64]storageReservation{}
+	}
+	t.reservations[txnID] = reservation
 }
 
 // deleteEndedReservationsLocked keeps those of the transactions that hold locks.
 func (t *tenant) deleteEndedReservationsLocked() {
-	maps.DeleteFunc(t.reservedSizes, func(txnID uint64, _ int64) bool { return t.locks.Find(txnID) == nil })
+	maps.DeleteFunc(t.reservations, func(txnID uint64, _ storageReservation) bool { return t.locks.Find(txnID) == nil })
 }
 
 // exceedsCeilingLocked reports whether growth does not fit beside the database's size and all reservations.
 func (a *attempt) exceedsCeilingLocked(growth int64) bool {
 	a.tenant.deleteEndedReservationsLocked()
 	totalSize := a.view.usage.StorageBytes + growth
-	for _, size := range a.tenant.reservedSizes {
-		totalSize += size
+	for _, reservation := range a.tenant.reservations {
+		totalSize += reservation.size
 	}
 	return totalSize > admission.GetStorageCeiling(a.header.Budget.MaxStorageSize)
 }
 
-// checkUnreservedCommitLocked keeps a commit without a reservation out of the space that other blocks have reserved.
+// checkUnreservedCommitLocked keeps the growth beyond a commit's reservation out of the space that other blocks have reserved.
 // It runs in the critical section that adds sizeDelta to the database's size.
 func (a *attempt) checkUnreservedCommitLocked(decision *message.Decision, sizeDelta int64) error {
-	growth := sizeDelta - decision.DroppedSize
-	if growth <= 0 || a.tenant.reservedSizes[a.request.TxnID] > 0 {
+	reservedSize := a.tenant.reservations[a.request.TxnID].size
+	excessSize := sizeDelta - decision.DroppedSize - reservedSize
+	// With SizeLimitReserved, the query node has bounded the growth since the reservation.
+	if excessSize <= 0 || decision.SizeLimit == message.SizeLimitReserved && reservedSize > 0 {
 		return nil
 	}
 	switch {
-	case decision.SizeLimit == message.SizeLimitReserved && a.exceedsCeilingLocked(growth):
+	case (decision.SizeLimit == message.SizeLimitReserved || decision.SizeLimit == message.SizeLimitRestored) && a.exceedsCeilingLocked(excessSize):
 		a.recordRefusalLocked(kv.ResourceStorage)
 		return message.StatusReservationLost
 	// A block that its COMMIT has replayed has this limit.
-	case decision.SizeLimit == message.SizeLimitCeiling && growth > storageGraceSize &&
-		a.server.config.Settings.IsActive(clusterconfig.StorageReservationVersion) && a.exceedsCeilingLocked(growth):
+	case decision.SizeLimit == message.SizeLimitCeiling && excessSize > storageGraceSize &&
+		a.server.config.Settings.IsActive(clusterconfig.StorageReservationVersion) && a.exceedsCeilingLocked(excessSize):
 		return a.refuseWriteLocked()
 	}
 	return nil

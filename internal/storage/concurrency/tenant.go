@@ -34,8 +34,8 @@ type tenant struct {
 	bucketBudget admission.Budget
 	// unstoredUsage is the cost and the throttles that the usage record lacks.
 	unstoredUsage kv.Usage
-	// reservedSizes has the growth of large blocks by transaction ID. An entry counts while locks has its transaction.
-	reservedSizes map[uint64]int64
+	// reservations has the growth of large blocks by transaction ID. An entry counts while locks has its transaction.
+	reservations map[uint64]storageReservation
 
 	// locks is nil until a transaction needs it. It serves only lockView, the latest view of the home range.
 	locks               *locktable.Table
