@@ -166,7 +166,7 @@ func TestReadOnlyBlockComparesAccessOutsideQueriesOfRelations(t *testing.T) {
 }
 
 func TestReadOnlyBlockComparesAccessRules(t *testing.T) {
-	const schema = `; CREATE SCHEMA hidden; GRANT USAGE ON SCHEMA hidden TO analyst; CREATE TYPE hidden.color AS ENUM ('red');
+	const schema = `; CREATE SCHEMA hidden; GRANT USAGE ON SCHEMA hidden TO analyst;
 		CREATE TABLE note AS SELECT generate_series(1, 5) AS tenant; CREATE TABLE member AS SELECT 1 AS tenant_id;
 		CREATE FUNCTION get_inner() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN 1; END';
 		CREATE FUNCTION get_middle() RETURNS int LANGUAGE sql STABLE AS 'SELECT get_inner()';
@@ -192,7 +192,6 @@ func TestReadOnlyBlockComparesAccessRules(t *testing.T) {
 		{readView, "CREATE OR REPLACE VIEW exposed AS SELECT count(*) FROM note WHERE tenant < get_inner()", "40001"},
 		{callDefiner, "ALTER FUNCTION count_notes SECURITY INVOKER", "40001"},
 		{callDefiner, "GRANT CREATE ON SCHEMA public TO team; ALTER FUNCTION count_notes OWNER TO team", "40001"},
-		{"SELECT 'red'::hidden.color", "REVOKE USAGE ON SCHEMA hidden FROM analyst", "42501"},
 		{"SELECT get_middle()", "CREATE OR REPLACE" + innerDefinition, "1"},
 		{readNotes, "COMMENT ON POLICY own ON note IS 'text'; ALTER POLICY own ON note RENAME TO other; COMMENT ON FUNCTION get_inner IS 'text'", "1"},
 		{readNotes, `ALTER TABLE note RENAME tenant TO "Tenant ID"; ALTER TABLE note RENAME TO memo; ALTER TABLE member RENAME TO person`, "1"},
@@ -202,6 +201,38 @@ func TestReadOnlyBlockComparesAccessRules(t *testing.T) {
 		t.Run(testCase.change, func(t *testing.T) {
 			t.Parallel()
 			reader, owner := startMigration(t, analystSchema+schema)
+			reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; TABLE other")
+			owner.Run(testCase.change)
+			require.Equal(t, testCase.expected, queryValueOrCode(t, reader, testCase.query))
+		})
+	}
+}
+
+func TestReadOnlyBlockComparesRolesAndRenames(t *testing.T) {
+	const policy = "ALTER TABLE live ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON live USING "
+	const view = "ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO analyst; CREATE VIEW exposed AS SELECT "
+	const readTable, readView = "SELECT count(*) FROM live", "SELECT count(*) FROM exposed"
+	const loginPolicy = "GRANT visitor TO CURRENT_USER; " + policy + "(pg_has_role(session_user, 'visitor', 'usage'))"
+	const hiddenType = "CREATE SCHEMA hidden; GRANT USAGE ON SCHEMA hidden TO analyst; CREATE TYPE hidden.color AS ENUM ('red'); "
+	for _, testCase := range []struct{ setup, change, query, expected string }{
+		{"ALTER ROLE analyst BYPASSRLS; GRANT visitor TO analyst; " + policy + "(false)", "REVOKE visitor FROM analyst",
+			"SELECT FROM pg_class; " + readTable, "100"},
+		{loginPolicy, "REVOKE visitor FROM CURRENT_USER", readTable, "40001"},
+		{loginPolicy, "ALTER ROLE visitor RENAME TO guest", readTable, "40001"},
+		{"CREATE ROLE guest; " + loginPolicy, "DROP ROLE guest", readTable, "100"},
+		{"GRANT team TO analyst WITH ADMIN OPTION; " + policy + "(pg_has_role('team', 'member with admin option'))",
+			"REVOKE ADMIN OPTION FOR team FROM analyst", readTable, "40001"},
+		{policy + "(current_user = 'analyst')", "ALTER ROLE analyst RENAME TO former; CREATE ROLE analyst", readTable, "40001"},
+		{view + "id, n FROM live", `ALTER TABLE live RENAME n TO "Amount"`, readView, "100"},
+		{view + "id, n AS amount FROM live ORDER BY id", "ALTER TABLE live RENAME n TO amount; ALTER TABLE live RENAME id TO key", readView, "100"},
+		{view + "id, n FROM live", "ALTER TABLE live RENAME n TO amount; CREATE OR REPLACE VIEW exposed AS SELECT id, amount + 1 AS n FROM live", readView, "40001"},
+		{policy + "(1 NOT IN (SELECT id FROM other))", "ALTER TABLE other RENAME id TO key", readTable, "100"},
+		{hiddenType + view + "'red'::hidden.color FROM live", "REVOKE USAGE ON SCHEMA hidden FROM analyst", readView, "100"},
+		{"REVOKE SELECT ON live FROM team; GRANT SELECT (id, n) ON live TO team", "ALTER TABLE live DROP n", readTable, "100"},
+	} {
+		t.Run(testCase.change, func(t *testing.T) {
+			t.Parallel()
+			reader, owner := startMigration(t, analystSchema+"; "+testCase.setup)
 			reader.Run("BEGIN READ ONLY; SET LOCAL ROLE analyst; TABLE other")
 			owner.Run(testCase.change)
 			require.Equal(t, testCase.expected, queryValueOrCode(t, reader, testCase.query))

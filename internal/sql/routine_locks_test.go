@@ -74,13 +74,12 @@ func TestCommittingRoutineLocksTheTableThatHasReplacedAnother(t *testing.T) {
 		"LOCK live; ASSERT EXISTS (SELECT FROM pg_locks WHERE relation = 'live'::regclass AND mode = 'AccessExclusiveLock')"))
 }
 
-func TestCommittingRoutineOutlivesOnlyChangesOfUnusedRoles(t *testing.T) {
+func TestCommittingRoutineAdoptsNoChangeOfARole(t *testing.T) {
 	const update = "UPDATE live SET n = 8 WHERE id = 1"
 	for _, testCase := range []struct{ prefix, change, suffix, expected string }{
-		{"COMMIT", "CREATE ROLE customer IN ROLE team", update, ""},
-		{"COMMIT", "GRANT team TO visitor; ALTER ROLE team NOINHERIT", update, ""},
+		{"COMMIT", "ALTER ROLE team RENAME TO staff", update, "40001"},
 		{"COMMIT", "GRANT visitor TO analyst", update, "40001"},
-		{"COMMIT", "REVOKE team FROM analyst", update + "; SET ROLE analyst; PERFORM FROM live", "42501"},
+		{"COMMIT", "REVOKE team FROM analyst", update + "; SET ROLE analyst; PERFORM FROM live", "40001"},
 		{"COMMIT", "REVOKE team FROM analyst", "SET ROLE analyst; PERFORM FROM live; RESET ROLE", "40001"},
 		{"SET ROLE analyst; COMMIT", "REVOKE team FROM analyst", "PERFORM FROM live", "40001"},
 		{"COMMIT", "REVOKE analyst FROM CURRENT_USER", update, "40001"},

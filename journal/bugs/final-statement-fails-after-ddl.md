@@ -36,13 +36,15 @@ The tests are `TestCommittingRoutineOutlivesUnrelatedDDLAfterACaughtViolation`, 
 
 **Cause.** `LOCK TABLE` has no plan, so its table counted as used before the catalog was adopted. Every role counted as used.
 
-**Fix.** `LOCK TABLE` first takes its lock, adopts the catalog and resolves the name again (`resolveTableToLock`). A routine that has used only the owner adopts a change of another role,
-unless that changes the roles which the owner inherits (`isAffectedByRole`).
+**Fix.** `LOCK TABLE` first takes its lock, adopts the catalog and resolves the name again (`resolveTableToLock`).
 
-**Cost.** Up to one more round trip for each such `LOCK TABLE`. A lock on a view, and a routine that has used another role, still get `40001`.
+**Failed attempt.** A routine that had used only the owner also adopted a change of another role. It missed the owner of a definer function that uses no relation, so it could commit that role's former name
+beside the rows of the renaming transaction. Another tester (a model) found that wrong answer, and the exemption is deleted: every role counts as used.
 
-**Tests.** `TestCommittingRoutineFollowsDDLOnItsTables`, `TestCommittingRoutineLocksTheTableThatHasReplacedAnother`, `TestCommittingRoutineOutlivesOnlyChangesOfUnusedRoles`,
-and committing_routine_fails_at_lock_table_after_ddl and committing_routine_fails_after_grant_of_unused_role in test/bugs/clients.
+**Cost.** Up to one more round trip for each such `LOCK TABLE`. A lock on a view still gets `40001`.
+
+**Tests.** `TestCommittingRoutineFollowsDDLOnItsTables`, `TestCommittingRoutineLocksTheTableThatHasReplacedAnother`, `TestCommittingRoutineAdoptsNoChangeOfARole`,
+and committing_routine_fails_at_lock_table_after_ddl and committing_routine_keeps_changed_role_of_definer in test/bugs/clients.
 
 ## Open
 
@@ -54,3 +56,7 @@ An independent tester (a model) found that a caught error outside class 23 now m
 The expected failure is test/bugs/clients/caught_error_of_committing_routine_blocks_unrelated_ddl.
 An exemption of class 22 was considered and not implemented. Planning can raise such an error from the catalog, as for an unknown label of an enum, before it has registered any object.
 The routine could then commit after DDL that removes the error. A fix must first make each failed planning depend on the whole catalog.
+
+A block has the same dependency after such an error and `ROLLBACK TO`, so its next statement waits for any uncommitted DDL (test/bugs/clients/block_awaits_unrelated_ddl_after_error).
+
+A change of any existing role or of its members gives the routine `40001` (test/bugs/clients/committing_routine_fails_after_grant_of_unused_role). A fix must first record every use of a role.

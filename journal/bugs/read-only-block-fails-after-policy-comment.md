@@ -8,6 +8,24 @@
 
 **Fix.** `MayLoseRows` compares the policy's identity, kind, dependencies and `USING` text. Two texts are equal if their tokens differ only by renames of those dependencies (`isSameStoredText`).
 
-**Cost.** None measured. A rename that changes more tokens, such as that of an enum's label, still gives `40001`.
+**Cost.** None measured.
 
 **Tests.** `TestReadOnlyBlockComparesAccessRules` and test/bugs/roles/read_only_block_gets_40001_after_policy_comment.
+
+## Other harmless DDL
+
+**How it showed.** An independent tester (a model) of the access rules got `40001` after the rename of a column that a view or a policy's subquery selects, and `42501` after the drop of a granted column.
+
+**Cause.** The rename adds an alias to the stored text. A dropped column counted as a lost privilege.
+
+**Fix.** `isSameStoredText` skips an alias that only keeps the name of a renamed column. `LosesReadPrivilege` skips dropped columns, as it skips dropped objects.
+
+**Tests.** `TestReadOnlyBlockComparesRolesAndRenames` and test/bugs/roles/read_only_block_fails_after_harmless_ddl.
+
+## Open
+
+Three changes still give `40001` (test/bugs/roles/read_only_block_fails_after_equivalent_access_rule). Each exemption was considered and not implemented, because it could return hidden rows:
+
+- The rename of an enum's label. The tokens do not show a literal's type.
+- The rename of an overloaded function. Another overload can take over a call from a function's body.
+- A `WITH CHECK` with other dependencies. A policy has one list of them, and an equal `USING` text can denote other objects.

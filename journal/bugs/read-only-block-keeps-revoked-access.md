@@ -42,10 +42,30 @@ So it was after the replacement of a view, and after the end of a membership tha
 **Cause.** The comparison listed the properties that reduce access, and ignored all others.
 
 **Fix.** If a block has used a view, a definer function or a table with row security, each of its functions and views must be unchanged (`compareAccessRules`).
-`HasSameCode` lists the harmless differences, so any other gives `40001`. So does a lost membership, if the block has read the catalog. A type's schema is compared too.
+`HasSameCode` lists the harmless differences, so any other gives `40001`. So does a lost membership, if the block has read the catalog.
 
-**Cost.** Such a block also gets `40001` after a replacement or drop that takes no access. The schema of a type counts even if the statement has not named it.
+**Cost.** Such a block also gets `40001` after a replacement or drop that takes no access.
 
 **Not compared.** A new object that hides a name in the body of a policy's function, and the schema of an extension's type or function.
 
 **Tests.** `TestReadOnlyBlockComparesAccessRules` and test/bugs/roles/read_only_block_keeps_replaced_access_rules.
+
+## Roles that a policy tests
+
+**How it showed.** An independent tester (a model) of the access rules still got rows after the end of the login's membership or of an `ADMIN OPTION` that a policy tests, and after the rename of the block's role.
+The previous fix had also made `pg_dump --role` fail with `40001` after a `BYPASSRLS` role lost any membership.
+
+**Cause.** The comparison omitted the login, `ADMIN OPTION` and names. It took each table with row security as an access rule, even if no policy applied to the block's roles.
+
+**Fix.** `pg_has_role` records its tests of the login and the current role, which `compareRoles` repeats under the latest catalog. That also compares the names of the block's roles. Only enforced policies count as rules.
+
+**Cost.** A block that has used an access rule gets `40001` after the rename of one of its roles, or of the owner of a view or definer function that it has used.
+
+**Not compared.** A policy's test of a third role's membership.
+
+**Tests.** `TestReadOnlyBlockComparesRolesAndRenames`, and read_only_block_ignores_role_change_behind_policy and dump_under_role_fails_after_drop_of_role in test/bugs/roles.
+
+## Open
+
+A block can still name a type after the loss of `USAGE` on its schema (test/bugs/roles/read_only_block_names_type_of_revoked_schema). `pg_type` and `pg_enum` show that type to every role anyway.
+A comparison of the schema of each used type is deleted, because it gave `42501` where only a view or a definer function had named the type. A fix must record which role resolves each name.

@@ -62,7 +62,7 @@ func mayHideRowsByPolicy(before, after []*Policy, isEquivalent func(old, current
 }
 
 // LosesReadPrivilege reports whether roleOID has a privilege that a query can need on object, and lacks it in changed. A
-// dropped object loses none.
+// dropped object or column loses none.
 func (c *Catalog) LosesReadPrivilege(changed *Catalog, roleOID OID, object Object) bool {
 	after := changed.GetObject(object.GetHeader().OID)
 	if after == nil {
@@ -77,7 +77,8 @@ func (c *Catalog) LosesReadPrivilege(changed *Catalog, roleOID OID, object Objec
 		return slices.ContainsFunc([]Privileges{PrivilegeSelect, PrivilegeUsage, PrivilegeExecute}, isLost)
 	}
 	return slices.ContainsFunc(table.Columns, func(column Column) bool {
-		return c.HasColumnPrivilege(roleOID, table, PrivilegeSelect, column.ID) && !changed.HasColumnPrivilege(roleOID, after.(*Table), PrivilegeSelect, column.ID)
+		return after.(*Table).FindColumnByID(column.ID) >= 0 &&
+			c.HasColumnPrivilege(roleOID, table, PrivilegeSelect, column.ID) && !changed.HasColumnPrivilege(roleOID, after.(*Table), PrivilegeSelect, column.ID)
 	})
 }
 
@@ -90,6 +91,16 @@ func (c *Catalog) LosesMembership(changed *Catalog, roleOID OID) bool {
 			return !exists
 		})
 	})
+}
+
+// LosesMembershipIn reports whether a call of pg_has_role for memberOID and role, by name or OID, can be true in c and not in changed.
+func (c *Catalog) LosesMembershipIn(changed *Catalog, memberOID OID, role *Role) bool {
+	current := changed.GetRole(role.OID)
+	isRemoved := current == nil || current.Name != role.Name
+	return c.FindAdministrator(memberOID, role, 0) != 0 && (isRemoved || changed.FindAdministrator(memberOID, current, 0) == 0) ||
+		slices.ContainsFunc([]MembershipOptions{0, OptionInherit, OptionSet}, func(options MembershipOptions) bool {
+			return c.IsMember(memberOID, role.OID, options) && (isRemoved || !changed.IsMember(memberOID, role.OID, options))
+		})
 }
 
 // MayLoseRows reports whether a query of roleOID may see fewer rows of table under the policies and view options of changed.

@@ -55,9 +55,27 @@ func (c *Catalog) isSameStoredText(changed *Catalog, before, after string, depen
 			isRename[[2]string{getColumnName(table, dependency.ColumnID), getColumnName(current.(*Table), dependency.ColumnID)}] = true
 		}
 	}
-	return slices.EqualFunc(storedTokenPattern.FindAllString(before, -1), storedTokenPattern.FindAllString(after, -1), func(a, b string) bool {
-		return a == b || a[0] != '\'' && isRename[[2]string{strings.Trim(a, `"`), strings.Trim(b, `"`)}]
-	})
+	oldTokens, newTokens := storedTokenPattern.FindAllString(before, -1), storedTokenPattern.FindAllString(after, -1)
+	for len(oldTokens) > 0 && len(newTokens) > 0 {
+		a, b := oldTokens[0], newTokens[0]
+		oldTokens, newTokens = oldTokens[1:], newTokens[1:]
+		if a == b {
+			continue
+		} else if a[0] == '\'' || !isRename[[2]string{strings.Trim(a, `"`), strings.Trim(b, `"`)}] {
+			return false
+		}
+		// A result column keeps its name, so the rename of its source adds or removes an alias.
+		oldTokens, newTokens = trimAlias(oldTokens, newTokens, b), trimAlias(newTokens, oldTokens, a)
+	}
+	return len(oldTokens) == len(newTokens)
+}
+
+// trimAlias removes a leading "AS name" from tokens, unless otherTokens starts with an alias too.
+func trimAlias(tokens, otherTokens []string, name string) []string {
+	if len(tokens) >= 2 && tokens[0] == "AS" && tokens[1] == name && (len(otherTokens) == 0 || otherTokens[0] != "AS") {
+		return tokens[2:]
+	}
+	return tokens
 }
 
 // getColumnName returns an empty string for a dropped column.

@@ -85,6 +85,8 @@ type CatalogObserver interface {
 	ReadTypes(definerOIDs []catalog.OID)
 	// ReadCatalog is called before code runs that can look at any object.
 	ReadCatalog()
+	// RecordMembershipTest is called before pg_has_role tests whether memberOID is a member of roleOID.
+	RecordMembershipTest(memberOID, roleOID catalog.OID)
 }
 
 // GetEnvironment returns the environment of the execution that called a function, which thereby reads the catalog.

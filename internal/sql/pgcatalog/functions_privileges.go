@@ -166,6 +166,9 @@ func testMembership(t privilegeTest) (_ any, err error) {
 	if role == nil {
 		return false, err
 	}
+	if t.CatalogObserver != nil {
+		t.CatalogObserver.RecordMembershipTest(t.roleOID, role.OID)
+	}
 	values, isAdministrator := map[string]bool{}, t.Catalog.FindAdministrator(t.roleOID, role, 0) != 0
 	for name, options := range map[string]catalog.MembershipOptions{"MEMBER": 0, "USAGE": catalog.OptionInherit, "SET": catalog.OptionSet} {
 		values[name] = t.Catalog.IsMember(t.roleOID, role.OID, options)

@@ -51,12 +51,25 @@ func (c *catalogReads) RecordAccess(access plan.ObjectAccess) {
 			c.storage.runner.Verifier.recordCurrentRole() // compareAccess adds the owners of definer functions.
 		}
 	}
-	index, exists := slices.BinarySearchFunc(c.accesses, access, func(a, b plan.ObjectAccess) int {
+	c.accesses = insertAccess(c.accesses, access)
+}
+
+// RecordMembershipTest implements exec.CatalogObserver. It omits members other than the session's roles, which bounds its memory.
+func (c *catalogReads) RecordMembershipTest(memberOID, roleOID catalog.OID) {
+	if r := c.storage.runner; memberOID == r.environment.Access.RoleOID || memberOID == r.Session.GetLoginRole() {
+		c.membershipTests = insertAccess(c.membershipTests, plan.ObjectAccess{RoleOID: memberOID, ObjectOID: roleOID})
+	}
+}
+
+// insertAccess adds access to sorted, unless that contains it.
+func insertAccess(sorted []plan.ObjectAccess, access plan.ObjectAccess) []plan.ObjectAccess {
+	index, exists := slices.BinarySearchFunc(sorted, access, func(a, b plan.ObjectAccess) int {
 		return cmp.Or(cmp.Compare(a.RoleOID, b.RoleOID), cmp.Compare(a.ObjectOID, b.ObjectOID))
 	})
-	if !exists {
-		c.accesses = slices.Insert(c.accesses, index, access)
+	if exists {
+		return sorted
 	}
+	return slices.Insert(sorted, index, access)
 }
 
 // listUsedOIDs adds the objects of accesses to oids, which lacks the sequences that functions have only read.
@@ -125,14 +138,11 @@ func (r *Runner) compareAccess(kept, latest *catalog.Catalog) error {
 			return sqlstate.Errorf(sqlstate.InsufficientPrivilege, `permission denied to set role "%s"`, name)
 		}
 	}
-	var objects, definers []catalog.Object
+	var objects []catalog.Object
 	roleOIDs := slices.Clone(r.Verifier.usedRoleOIDs)
 	for _, oid := range r.catalogReads.listUsedOIDs() {
-		object := kept.GetObject(oid &^ definitionFlag)
+		object := kept.GetObject(oid)
 		if oid < catalog.FirstUserOID || object == nil {
-			continue
-		} else if oid&definitionFlag != 0 {
-			definers = append(definers, object)
 			continue
 		}
 		objects = append(objects, object)
@@ -149,24 +159,18 @@ func (r *Runner) compareAccess(kept, latest *catalog.Catalog) error {
 			}
 		}
 	}
-	for _, definer := range definers {
-		for _, roleOID := range r.Verifier.usedRoleOIDs {
-			if err := r.meter.Step(stepsPerAccessComparison); err != nil {
-				return err
-			} else if err := compareSchemaAccess(kept, latest, roleOID, definer); err != nil {
-				return err
-			}
-		}
-	}
-	return r.compareAccessRules(kept, latest, objects)
+	return r.compareAccessRules(kept, latest, objects, roleOIDs)
 }
 
-// compareAccessRules returns 40001 if objects has a policy, a view or a definer function, and any of its views or functions differs in
-// latest, or a membership that it may test. The effect on access is undecidable. Without those objects, privileges alone determine access.
-func (r *Runner) compareAccessRules(kept, latest *catalog.Catalog, objects []catalog.Object) error {
+// compareAccessRules returns 40001 if objects has a view, a definer function or a table whose policies apply to one of roleOIDs, and any of
+// its views or functions differs in latest, or a role that it may test. The effect on access is undecidable. Without those objects,
+// privileges alone determine access.
+func (r *Runner) compareAccessRules(kept, latest *catalog.Catalog, objects []catalog.Object, roleOIDs []catalog.OID) error {
 	if !slices.ContainsFunc(objects, func(object catalog.Object) bool {
 		table, isTable := object.(*catalog.Table)
-		return usesOwnerAccess(object) || isTable && table.RowSecurity
+		return usesOwnerAccess(object) || isTable && slices.ContainsFunc(roleOIDs, func(oid catalog.OID) bool {
+			return kept.EnforcesPolicies(catalog.Access{RoleOID: oid}, table)
+		})
 	}) {
 		return nil
 	}
@@ -179,8 +183,27 @@ func (r *Runner) compareAccessRules(kept, latest *catalog.Catalog, objects []cat
 			return newAccessRuleError("definition", object)
 		}
 	}
+	return r.compareRoles(kept, latest, roleOIDs)
+}
+
+// compareRoles returns 40001 if latest lacks the name of the login or of one of roleOIDs, or a membership that an access rule may have tested.
+func (r *Runner) compareRoles(kept, latest *catalog.Catalog, roleOIDs []catalog.OID) error {
+	for _, oid := range slices.Concat(roleOIDs, []catalog.OID{r.Session.GetLoginRole()}) {
+		if old, current := kept.GetRole(oid), latest.GetRole(oid); old != nil && current != nil && old.Name != current.Name {
+			return newAccessRuleError("name", old)
+		}
+	}
+	for _, test := range r.catalogReads.membershipTests {
+		if role := kept.GetRole(test.ObjectOID); role == nil {
+			continue
+		} else if err := r.meter.Step(stepsPerAccessComparison); err != nil {
+			return err
+		} else if kept.LosesMembershipIn(latest, test.RoleOID, role) {
+			return newAccessRuleError("membership", role)
+		}
+	}
 	for _, oid := range r.Verifier.usedRoleOIDs {
-		// A rule can call pg_has_role, which reads the whole catalog.
+		// A rule can also read pg_auth_members, or call a function such as has_table_privilege.
 		if role := kept.GetRole(oid); role != nil && slices.Contains(r.catalogReads.oids, wholeCatalog) && kept.LosesMembership(latest, oid) {
 			return newAccessRuleError("membership", role)
 		}
@@ -193,20 +216,11 @@ func newAccessRuleError(property string, object catalog.Object) error {
 		WithHint("The transaction might succeed if retried.")
 }
 
-const revocationDetail = "A privilege has been revoked since this transaction's first query."
-
-// compareSchemaAccess returns 42501 if roleOID has lost USAGE on the schema of object.
-func compareSchemaAccess(kept, latest *catalog.Catalog, roleOID catalog.OID, object catalog.Object) error {
-	if parent := kept.GetSchema(object.GetHeader().SchemaOID); parent != nil && kept.LosesReadPrivilege(latest, roleOID, parent) {
-		return catalog.NewPermissionError(parent).WithDetail(revocationDetail)
-	}
-	return nil
-}
-
 // compareObjectAccess is compareAccess for one role, and one object with its schema.
 func compareObjectAccess(kept, latest *catalog.Catalog, roleOID catalog.OID, object catalog.Object) error {
-	if err := compareSchemaAccess(kept, latest, roleOID, object); err != nil {
-		return err
+	const revocationDetail = "A privilege has been revoked since this transaction's first query."
+	if parent := kept.GetSchema(object.GetHeader().SchemaOID); parent != nil && kept.LosesReadPrivilege(latest, roleOID, parent) {
+		return catalog.NewPermissionError(parent).WithDetail(revocationDetail)
 	} else if kept.LosesReadPrivilege(latest, roleOID, object) {
 		return catalog.NewPermissionError(object).WithDetail(revocationDetail)
 	} else if table, isTable := object.(*catalog.Table); isTable && kept.MayLoseRows(latest, roleOID, table) {

@@ -26,12 +26,14 @@ const definitionFlag catalog.OID = 1 << 31
 // catalogReads lists the objects that the transaction has used. It implements exec.CatalogObserver.
 //
 // Relations, sequences, functions and types are tracked one by one, and a schema through its members. holdUnder takes every
-// extension and, but for isAffectedByRole, every role as used, so a path that reaches one needs no hook.
+// extension and role as used, so a path that reaches one needs no hook.
 type catalogReads struct {
 	oids    []catalog.OID
 	storage *storageTxn
 	// accesses has the roles under which relations, sequences and functions have been used. It is sorted by role and object.
 	accesses []plan.ObjectAccess
+	// membershipTests has the arguments of RecordMembershipTest. It is sorted like accesses.
+	membershipTests []plan.ObjectAccess
 	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
 	isEditing bool
 	// cursorReads is nil outside CursorWatcher.WatchReads.
@@ -104,7 +106,7 @@ func (c *catalogReads) readTemporaryColumns(table *catalog.Table) {
 func (c *catalogReads) truncate(count int) {
 	c.oids = c.oids[:min(count, len(c.oids))]
 	if count == 0 {
-		c.accesses = c.accesses[:0]
+		c.accesses, c.membershipTests = c.accesses[:0], c.membershipTests[:0]
 	}
 }
 
@@ -143,29 +145,12 @@ func (c *catalogReads) isAffected(used []catalog.OID, before, after *catalog.Cat
 	switch old := old.(type) {
 	case *catalog.Schema:
 		return c.isAffectedBySchema(used, before, after, old)
-	case *catalog.Role:
-		return c.isAffectedByRole(before, after, old)
 	case *catalog.Table:
 		if current := after.GetTable(oid); isRelation(old) && hasSameColumns(old, current) {
 			return isUsed(used, before, old) && !hasSameRowType(old, current), nil
 		}
 	}
 	return isUsed(used, before, old) || isRelation(old) && slices.Contains(used, allRowTypes), nil
-}
-
-// isAffectedByRole is isAffected for a role. Only a routine that has committed, and so cannot restart, ignores such a change: it must
-// have used no role but the owner, whose inherited roles must be the same.
-func (c *catalogReads) isAffectedByRole(before, after *catalog.Catalog, old *catalog.Role) (bool, error) {
-	const ownerOID = catalog.UserRoleOID
-	r := c.storage.runner
-	if !r.hasRoutineEndedTransaction() || old.OID == ownerOID || r.Verifier.hasReadRoles ||
-		r.Session.GetLoginRole() != ownerOID || r.environment.Access.RoleOID != ownerOID ||
-		slices.ContainsFunc(r.Verifier.usedRoleOIDs, func(oid catalog.OID) bool { return oid != ownerOID }) ||
-		slices.ContainsFunc(c.accesses, func(access plan.ObjectAccess) bool { return access.RoleOID != ownerOID }) {
-		return true, nil
-	}
-	inheritedOIDs := before.ListGrantedRoles(ownerOID, catalog.OptionInherit)
-	return !slices.Equal(inheritedOIDs, after.ListGrantedRoles(ownerOID, catalog.OptionInherit)), r.meter.Step(stepsPerAccessComparison * len(inheritedOIDs))
 }
 
 // isAffectedBySchema is isAffected for a schema. A change of its name or of USAGE on it amounts to dropping and creating its members.

@@ -1,7 +1,7 @@
 """The owner's procedure that commits in batches gets 40001 midway if another session adds a member to a role that it never uses.
 
 ALTER ROLE has the same effect. PostgreSQL 17 completes the call.
-Promise: docs/writes.md says that DDL gives such a routine 40001 only if it changes an object that the current transaction uses.
+Promise: docs/writes.md says that such a routine follows another session's DDL.
 Cause: isUsed takes every role as used, even by a transaction that has run no statement yet, so adoptSchema refuses the catalog.
 CONTROL=1 creates the role without a membership.
 """
