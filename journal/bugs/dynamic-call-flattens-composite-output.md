@@ -13,3 +13,12 @@ Any `CALL` flattened an anonymous record in a polymorphic output in the same way
 **Cost.** `EXECUTE 'CALL ...' INTO` a variable of that row type now fails, as in PostgreSQL.
 
 **Tests.** `TestSQL/plpgsql/composite_outputs`, test/bugs/sql/dynamic_call_flattens_composite_output and call_flattens_anonymous_record_output.
+
+## Open
+
+An independent tester (a model) of SQL saw two more differences, also on 063643c6. The suspected cause of both is that the call is planned in `FROM`. No fix was attempted.
+
+| Expected failure in test/bugs/sql | Symptom |
+| --- | --- |
+| call_turns_null_composite_output_into_row | A static `CALL` in PL/pgSQL assigns a row of nulls if the only output is a null composite. |
+| call_rejects_only_output_of_type_record | `CALL` gives `42601` if the only output parameter has the type `record`. |

@@ -59,3 +59,6 @@ sql/join_loop_that_sets_time_zone_gives_0A000 is a regression from `readAheadChe
 
 A join omits the rows that it has rejected ahead, and returns an outdated row if the batch's last row still passes (sql/started_join_keeps_read_ahead_rows).
 Testing every pending row would cost a batch for each row of a loop that changes a setting, and finds no omitted row.
+
+A cursor that is sorted by `id::bigint` or a `COLLATE` clause evaluates its select list at each fetch (sql/cursor_sorted_by_cast_reevaluates_select_list). An independent tester (a model) of SQL saw this on 063643c6 too.
+No fix was attempted: the rule must tell such keys from relabelings that an index can serve, and its earlier extensions caused regressions.
