@@ -2,10 +2,12 @@ package replica
 
 import (
 	"bytes"
+	"fmt"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/storage/engine"
 )
 
 // scanSpan visits the stored keys of a span in order, until visit returns false.
@@ -18,6 +20,16 @@ func scanSpan(reader pebble.Reader, stored keys.Span, visit func(key, value []by
 		isValid = iterator.Next()
 	}
 	return iterator.Close()
+}
+
+// scanLocalKeys is scanSpan for the store's own keys of one kind. No peer can repair them, so corruption is engine.ErrCorrupt.
+func (s *Store) scanLocalKeys(kind byte, visit func(key, value []byte) bool) error {
+	prefix := []byte{'a', kind}
+	err := scanSpan(s.config.Engine.DB, keys.MakePrefixSpan(prefix), visit)
+	if pebble.IsCorruptionError(err) {
+		return fmt.Errorf("read the keys with prefix %q: %w: %w", prefix, engine.ErrCorrupt, err)
+	}
+	return err
 }
 
 // listStoredSpans returns the stored keys of span in each of the spaces where it is not empty. It seeks about twice per

@@ -152,7 +152,7 @@ func deleteIngestedKeys(database *pebble.DB, recordKey []byte, span keys.Span) e
 }
 
 func (s *Store) undoInterruptedIngestions() (err error) {
-	scanError := scanSpan(s.config.Engine.DB, keys.MakePrefixSpan([]byte{'a', ingestionKind}), func(key, value []byte) bool {
+	scanError := s.scanLocalKeys(ingestionKind, func(key, value []byte) bool {
 		var record ingestionRecord
 		if err = json.Unmarshal(value, &record); err == nil {
 			err = errors.Join(deleteIngestedKeys(s.config.Engine.DB, key, record.Span), s.config.Engine.Flush())

@@ -154,22 +154,19 @@ func (s *Store) isRemoved(rangeID kv.RangeID, replicaID kv.ReplicaID) bool {
 
 // readStates returns the state of every initialized replica in the engine.
 func (s *Store) readStates() (states []rangeState, err error) {
-	iterator, err := s.config.Engine.DB.NewIter(&pebble.IterOptions{
-		LowerBound: []byte{'a', structureKind}, UpperBound: []byte{'a', structureKind + 1},
-	})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		structureDecoder := codec.NewDecoder(iterator.Value())
+	scanError := s.scanLocalKeys(structureKind, func(key, value []byte) bool {
+		structureDecoder := codec.NewDecoder(value)
 		structure := readStructure(&structureDecoder)
-		value, err := s.config.Engine.Get(appendLocalKey(nil, progressKind, structure.descriptor.RangeID))
-		progressDecoder := codec.NewDecoder(value)
+		progress, getError := s.config.Engine.Get(appendLocalKey(nil, progressKind, structure.descriptor.RangeID))
+		progressDecoder := codec.NewDecoder(progress)
 		states = append(states, rangeState{structure, readProgress(&progressDecoder)})
-		if err := errors.Join(err, structureDecoder.Err(), progressDecoder.Err()); err != nil {
-			return nil, fmt.Errorf("read the replica state at key %x: %w", iterator.Key(), err)
+		if err = errors.Join(getError, structureDecoder.Err(), progressDecoder.Err()); err != nil {
+			err = fmt.Errorf("read the replica state at key %x: %w", key, err)
 		}
+		return err == nil
+	})
+	if err = errors.Join(err, scanError); err != nil {
+		return nil, err
 	}
 	return states, nil
 }

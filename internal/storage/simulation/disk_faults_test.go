@@ -167,6 +167,27 @@ func TestCorruptLogRefusesToStart(t *testing.T) {
 	}
 }
 
+// A start scans the replicas' structures and the records of ingestions. storage.Run adds the remedy only to engine.ErrCorrupt.
+func TestCorruptLocalKeysAreReportedAsCorruptEngine(t *testing.T) {
+	for _, prefix := range []string{"ad", "ai"} {
+		t.Run(prefix, func(t *testing.T) {
+			damaged, value := newQuiescentCluster(t, 3, 1).nodes[2], []byte("0123456789abcdef")
+			require.NoError(t, damaged.engine.Flush())
+			require.NoError(t, damaged.engine.SetDurably([]byte(prefix+"\xff"), value))
+			damaged.crash()
+			damaged.openEngine()
+			levels, err := damaged.engine.DB.SSTables()
+			require.NoError(t, err)
+			for _, table := range slices.Concat(levels...) {
+				damaged.flipBit(table, value)
+			}
+			err = damaged.openStore()
+			require.ErrorIs(t, err, engine.ErrCorrupt)
+			require.ErrorContains(t, err, prefix)
+		})
+	}
+}
+
 // Pebble takes a manifest without its last records for a torn one, and the snapshot's tables for garbage.
 func TestEngineWithoutItsReplicaRefusesToStart(t *testing.T) {
 	c := newQuiescentCluster(t, 4, 1)

@@ -1,0 +1,12 @@
+# A node with corrupt local keys exited without naming the remedy
+
+**Found by** an independent tester (a model) of the core, who flipped bits in a node's tables.
+
+**How it showed.** Each start ended with Pebble's bare checksum error, while other starts with such damage named the key and the remedy.
+
+**Cause.** Only `Engine.Get` marked corruption as `engine.ErrCorrupt`. The scans of the replicas' structures and of the records of ingestions did not. They read only the node's own keys.
+The tester's data directory was gone, so the path follows from the code: a start reads rows only to replay a split or to clear a span, and both tolerate corruption.
+
+**Fix.** Both scans use `scanLocalKeys`, which names the prefix and wraps `engine.ErrCorrupt`.
+
+**Test.** `TestCorruptLocalKeysAreReportedAsCorruptEngine`.
