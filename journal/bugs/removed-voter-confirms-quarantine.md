@@ -7,8 +7,8 @@ and the range never served again.
 
 **Cause.** A confirmation stayed valid for a minute unless the range's bounds changed, whatever became of its sender.
 
-**Fix.** It counts only while its sender is a voter that is not being swapped out, and the log holds no unapplied change of members. No message changes.
+**Fix.** It counts only while its sender is a voter that is not being swapped out, also after each [unapplied change of members](unapplied-membership-change-blocks-repair.md). No message changes.
 
-**Cost.** A repair without a copy reads the unapplied entries once per tick, and waits for a pending change of members.
+**Cost.** A repair without a copy reads the unapplied entries once per tick.
 
 **Test.** `TestRemovedVoterConfirmsNoQuarantine`.

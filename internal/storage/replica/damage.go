@@ -226,16 +226,27 @@ func (s *Store) sendSourceQueries(r *replica, needsConfirmation bool) {
 }
 
 func (s *Store) handleIntactAnswer(from kv.NodeID, payload *codec.Decoder) {
-	if answer := readReplicaReference(payload); len(s.damage.damages) > 0 && answer.InspectionID == s.damage.inspectionID {
+	answer := readReplicaReference(payload)
+	if len(s.damage.damages) == 0 || answer.InspectionID != s.damage.inspectionID {
+		return
+	}
+	// A usable answer stays, because a voter that is being removed may always answer last.
+	if r := s.directory.byID[answer.RangeID]; r == nil || !r.isInitialized() || !s.hasIntactVoter(r) {
 		s.damage.intactAnswers[answer.RangeID] = intactAnswer{from, answer.BoundsVersion}
 	}
 }
 
+// isRemainingVoter reports whether descriptor has a voter on nodeID that no swap is replacing.
+func isRemainingVoter(descriptor *kv.RangeDescriptor, nodeID kv.NodeID) bool {
+	member, isMember := descriptor.FindReplica(nodeID)
+	return isMember && !member.IsLearner && nodeID != descriptor.FindOutgoingNode()
+}
+
 // hasIntactVoter reports whether a peer has confirmed r's range, and stays a voter. This node may have proposed its removal since.
+// An unapplied change of other members is irrelevant, and r may be unable to apply it before the patch permits a snapshot.
 func (s *Store) hasIntactVoter(r *replica) bool {
 	answer := s.damage.intactAnswers[r.rangeID]
-	member, isMember := r.descriptor.FindReplica(answer.from)
-	if !isMember || member.IsLearner || answer.from == r.descriptor.FindOutgoingNode() || answer.boundsVersion != r.boundsVersion {
+	if !isRemainingVoter(r.descriptor, answer.from) || answer.boundsVersion != r.boundsVersion {
 		return false
 	}
 	lastIndex := r.log.GetLastIndex()
@@ -243,7 +254,13 @@ func (s *Store) hasIntactVoter(r *replica) bool {
 		return true
 	}
 	entries, err := r.log.Entries(r.appliedIndex+1, lastIndex+1, math.MaxUint64)
-	return s.checkError(err) && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool { return entry.GetType() != raftpb.EntryNormal })
+	return s.checkError(err) && !slices.ContainsFunc(entries, func(entry *raftpb.Entry) bool {
+		if entry.GetType() == raftpb.EntryNormal {
+			return false
+		}
+		_, descriptor, err := decodeMembershipChange(entry)
+		return !s.checkError(err) || !isRemainingVoter(descriptor, answer.from)
+	})
 }
 
 // addRepair is step 3. Without the deletion, the patch would uncover the keys that the corrupt blocks have deleted, also where

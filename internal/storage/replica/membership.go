@@ -93,7 +93,8 @@ func (s *Store) proposeMembershipChange(r *replica, changeType raftpb.ConfChange
 	return s.recordProposal(r, r.rawNode.ProposeConfChange(change))
 }
 
-func (s *Store) applyMembershipChange(r *replica, entry *raftpb.Entry) error {
+// decodeMembershipChange returns the change in entry, and the descriptor that follows it.
+func decodeMembershipChange(entry *raftpb.Entry) (*raftpb.ConfChangeV2, *kv.RangeDescriptor, error) {
 	var encoded interface {
 		proto.Message
 		raftpb.ConfChangeI
@@ -105,7 +106,12 @@ func (s *Store) applyMembershipChange(r *replica, entry *raftpb.Entry) error {
 	change := encoded.AsV2()
 	decoder := codec.NewDecoder(change.GetContext())
 	descriptor := kv.ReadRangeDescriptor(&decoder)
-	if err := errors.Join(err, decoder.Err()); err != nil {
+	return change, descriptor, errors.Join(err, decoder.Err())
+}
+
+func (s *Store) applyMembershipChange(r *replica, entry *raftpb.Entry) error {
+	change, descriptor, err := decodeMembershipChange(entry)
+	if err != nil {
 		return err
 	}
 	if member, _ := descriptor.FindReplica(s.config.NodeID); member.ReplicaID != r.id {

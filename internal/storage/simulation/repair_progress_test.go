@@ -105,3 +105,84 @@ func TestRemovedVoterConfirmsNoQuarantine(t *testing.T) {
 	c.runFor(2 * verificationDuration)
 	c.checkRepair()
 }
+
+// crashWithUnappliedChange completes a membership change of the first range that node 3 appends, and does not see committed.
+func (c *counterCluster) crashWithUnappliedChange(change rangeOperation) {
+	leader, status := c.waitForLeader(leftKey)
+	c.filter = func(route link, _ replica.MessageClass) bool { return route.to != leader.id }
+	change(leader.store, status.Descriptor, func(error) {})
+	c.runFor(50 * time.Millisecond)
+	c.nodes[2].crash()
+	c.filter = nil
+	c.waitUntil(settleTimeout, "the change is applied", func() bool {
+		_, current := c.waitForLeader(leftKey)
+		return current.Descriptor.Generation > status.Descriptor.Generation
+	})
+}
+
+// restartBeyondRetainedLog starts node 3 when it needs a snapshot, whose installation reads a corrupt block.
+func (c *counterCluster) restartBeyondRetainedLog() {
+	for range truncatingWriteCount {
+		c.completeIncrement(0)
+	}
+	c.runFor(time.Second)
+	c.nodes[2].start()
+	c.nodes[2].corruptTable(keys.HeaderSpace, nil)
+	require.NoError(c.t, c.nodes[2].engine.Flush())
+	c.nodes[2].crash()
+	c.nodes[2].start()
+	require.Error(c.t, c.nodes[2].scanEngine())
+}
+
+func TestUnappliedChangeOfAnotherMemberDoesNotBlockARepair(t *testing.T) {
+	c := newFilledCluster(t, 4)
+	c.crashWithUnappliedChange(bindNode((*replica.Store).AddLearner, 4))
+	c.restartBeyondRetainedLog()
+	c.checkRepair()
+}
+
+// newUnappliedDemotionCluster has voters 1, 3 and 4. Node 2 is a learner, but a voter in the descriptor of the corrupt node 3.
+func newUnappliedDemotionCluster(t *testing.T) *counterCluster {
+	c := newFilledCluster(t, 4)
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 4))
+	c.completeOperation(leftKey, bindNode((*replica.Store).PromoteLearner, 4))
+	c.runFor(time.Second)
+	c.crashWithUnappliedChange(bindNode((*replica.Store).RemoveReplica, 2))
+	c.completeOperation(leftKey, bindNode((*replica.Store).RemoveReplica, 2))
+	c.completeOperation(leftKey, bindNode((*replica.Store).AddLearner, 2))
+	c.restartBeyondRetainedLog()
+	return c
+}
+
+func TestVoterWithAnUnappliedDemotionConfirmsNoQuarantine(t *testing.T) {
+	const verificationDuration = 10 * time.Second
+	c := newUnappliedDemotionCluster(t)
+	c.nodes[0].extraBackgroundDelay, c.nodes[3].extraBackgroundDelay = verificationDuration, verificationDuration
+	require.False(t, c.runUntil(verificationDuration/2, func() bool { return c.nodes[2].store.GetPatchCount() > 0 }), "no voter has confirmed the first range")
+	c.nodes[0].extraBackgroundDelay, c.nodes[3].extraBackgroundDelay = 0, 0
+	c.checkRepair()
+}
+
+// Node 2 answers each query last.
+func TestDemotedVoterDoesNotReplaceAUsableConfirmation(t *testing.T) {
+	c := newUnappliedDemotionCluster(t)
+	c.nodes[1].extraBackgroundDelay = 10 * time.Millisecond
+	c.checkRepair()
+}
+
+// This is an expected failure: journal/bugs/replaced-voters-block-repair.md. Node 3 asks only nodes 1 and 2, which have left the range.
+func TestOpenBugReplicaThatKnowsNoCurrentVoterIsNotRepaired(t *testing.T) {
+	c := newFilledCluster(t, 5)
+	c.nodes[2].crash()
+	c.moveReplica(leftKey, 2, 4)
+	c.completeOperation(leftKey, bindNode((*replica.Store).TransferLeadership, 4))
+	c.moveReplica(leftKey, 1, 5)
+	c.restartBeyondRetainedLog()
+	c.runFor(20 * time.Second)
+	_, status := c.waitForLeader(leftKey)
+	require.Contains(t, status.ListLaggingNodes(), c.nodes[2].id, "the expected failure is absent")
+	require.Zero(t, c.nodes[2].store.GetPatchCount())
+	c.completeOperation(leftKey, bindNode((*replica.Store).RemoveReplica, 3))
+	c.nodes[2].store.ObserveDescriptor(c.listLedRanges()[0].Descriptor)
+	c.checkRepair()
+}
