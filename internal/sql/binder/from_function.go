@@ -1,6 +1,7 @@
 package binder
 
 import (
+	"cmp"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -112,6 +113,8 @@ func (b *Binder) describeTableFunction(function *plan.TableFunction, definitions
 	expr := function.Expr
 	isCall := expr.Kind == plan.ExprCall
 	switch {
+	case isCall && expr.Call.Function.ReturnsSingleColumn:
+		return []types.Field{{Name: cmp.Or(expr.Call.Function.Columns[0].Name, "column1"), Type: expr.Type}}
 	case definitions == nil && expr.Type.Is(types.AnyRecord) && expr.Type.Fields == nil:
 		b.failf(sqlstate.SyntaxError, `a column definition list is required for functions returning "record"`)
 	case definitions == nil:

@@ -94,6 +94,8 @@ type Function struct {
 	Comparison     Comparison
 	// BuildsValue is set if the result is built from a document, so that the caller must check the domains in it.
 	BuildsValue bool
+	// ReturnsSingleColumn makes the result one column in FROM, even if it is a record.
+	ReturnsSingleColumn bool
 	// LazyArgumentStart, if positive, is the index from which arguments are evaluated only by Context.EvaluateArgument.
 	LazyArgumentStart int
 	Extension         string // The extension that provides an operator, if it is not built in.

@@ -122,10 +122,8 @@ func compileShow(options plan.Options, name string) (*exec.Statement, error) {
 	return exec.Compile(options, node)
 }
 
-// callCompiler is compileOutputs or compileFields.
-type callCompiler func(plan.Options, *pg.CallStmt) (*exec.Statement, *builtins.Call, error)
-
-func compileQuery(options plan.Options, node *pg.Node, compileProcedureCall callCompiler) (*query, error) {
+// compileQuery plans node. expandsRecord is the parameter of compileCall.
+func compileQuery(options plan.Options, node *pg.Node, expandsRecord bool) (*query, error) {
 	if !isPlannable(node) {
 		return nil, sqlstate.Errorf(sqlstate.InvalidCursorDefinition, "cannot use a statement that returns no rows as a query")
 	}
@@ -134,7 +132,7 @@ func compileQuery(options plan.Options, node *pg.Node, compileProcedureCall call
 	var procedureCall *builtins.Call
 	var err error
 	if call := node.GetCallStmt(); call != nil {
-		if statement, procedureCall, err = compileProcedureCall(options, call); err == nil {
+		if statement, procedureCall, err = compileCall(options, call, expandsRecord); err == nil {
 			procedureCall.IsAtomic = true
 		}
 	} else if show := node.GetVariableShowStmt(); show != nil {
@@ -265,11 +263,7 @@ func (f *frame) planFragment(options plan.Options, source *fragment, resultTypes
 	if f.program.function.Language == catalog.LanguageSQL {
 		options.ResultRowType, options.HasOpaqueParameters = f.program.resultType, true
 	}
-	compileProcedureCall := compileOutputs
-	if source.isCallStatement || len(resultTypes) > 0 || options.ResultRowType != nil {
-		compileProcedureCall = compileFields
-	}
-	planned, err := compileQuery(options, source.node, compileProcedureCall)
+	planned, err := compileQuery(options, source.node, len(resultTypes) > 0 || options.ResultRowType != nil)
 	if fieldErr != nil && sqlstate.HasCode(err, sqlstate.UndefinedTable) {
 		return nil, fieldErr
 	}

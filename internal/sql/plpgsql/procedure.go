@@ -1,7 +1,6 @@
 package plpgsql
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -22,37 +21,8 @@ const procedureAlias = "called procedure"
 
 // CompileCall plans CALL as a query over the procedure's result, which has one row with the output parameters, if any.
 func CompileCall(options plan.Options, statement *pg.CallStmt) (*exec.Statement, error) {
-	compiled, _, err := compileOutputs(options, statement)
+	compiled, _, err := compileCall(options, statement, false)
 	return compiled, err
-}
-
-// compileOutputs is CompileCall, and also returns the call of the procedure in that plan. options requests no conversion of the result.
-func compileOutputs(options plan.Options, statement *pg.CallStmt) (*exec.Statement, *builtins.Call, error) {
-	compiled, call, err := compileFields(options, statement)
-	if err != nil || !compiled.Query.From.Functions[0].ExpandsRecord {
-		return compiled, call, err
-	}
-	function, _ := call.Function.Definition.(*catalog.Function)
-	outputs := slices.DeleteFunc(slices.Clone(function.Parameters), func(parameter catalog.Parameter) bool { return !parameter.Mode.IsOutput() })
-	if len(outputs) > 1 {
-		return compiled, call, nil
-	}
-	compiled, err = compileCall(options, statement, func(call *pg.Node) *pg.SelectStmt {
-		return &pg.SelectStmt{TargetList: []*pg.Node{pg.MakeResTargetNodeWithNameAndVal(cmp.Or(outputs[0].Name, "column1"), call, -1)}}
-	})
-	if err != nil {
-		return nil, nil, err
-	}
-	return compiled, compiled.Query.Targets[0].Expr.Call, nil
-}
-
-// compileFields differs from compileOutputs in that a single output parameter of a row type has a column for each field.
-func compileFields(options plan.Options, statement *pg.CallStmt) (*exec.Statement, *builtins.Call, error) {
-	compiled, err := compileCall(options, statement, selectFields)
-	if err != nil {
-		return nil, nil, err
-	}
-	return compiled, compiled.Query.From.Functions[0].Expr.Call, nil
 }
 
 // selectFields returns SELECT * FROM call.
@@ -63,12 +33,17 @@ func selectFields(call *pg.Node) *pg.SelectStmt {
 	}
 }
 
-func compileCall(options plan.Options, statement *pg.CallStmt, makeQuery func(call *pg.Node) *pg.SelectStmt) (*exec.Statement, error) {
+// compileCall is CompileCall, and also returns the call of the procedure in that plan. If expandsRecord is set, a single output
+// parameter of a row type has a column for each field.
+func compileCall(options plan.Options, statement *pg.CallStmt, expandsRecord bool) (*exec.Statement, *builtins.Call, error) {
 	schemaName, name, err := catalog.SplitName(statement.Funccall.Funcname)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	candidates := listProcedures(options, schemaName, name)
+	for _, candidate := range candidates {
+		candidate.ReturnsSingleColumn = !expandsRecord && len(candidate.Columns) == 1
+	}
 	lookupOthers := options.LookupSystemFunctions
 	options.LookupSystemFunctions = func(name string) []*builtins.Function {
 		if name == procedureAlias {
@@ -78,7 +53,7 @@ func compileCall(options plan.Options, statement *pg.CallStmt, makeQuery func(ca
 	}
 	call := proto.CloneOf(statement.Funccall)
 	call.Funcname = []*pg.Node{pg.MakeStrNode(procedureAlias)}
-	query := makeQuery(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}})
+	query := selectFields(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}})
 	compiled, err := exec.Compile(options, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
 	if err != nil {
 		renamed := *sqlstate.Convert(err)
@@ -86,10 +61,10 @@ func compileCall(options plan.Options, statement *pg.CallStmt, makeQuery func(ca
 			renamed.Message = "procedure " + catalog.JoinName(schemaName, name) + suffix
 			renamed.Hint = strings.Replace(renamed.Hint, "function", "procedure", 1)
 		}
-		return nil, &renamed
+		return nil, nil, &renamed
 	}
 	compiled.ReturnsRows = !compiled.Columns[0].Type.Is(types.Void)
-	return compiled, nil
+	return compiled, compiled.Query.From.Functions[0].Expr.Call, nil
 }
 
 func listProcedures(options plan.Options, schemaName, name string) []*builtins.Function {
@@ -153,7 +128,7 @@ func makeCallAction(source *fragment, statement *pg.CallStmt) action {
 
 func (f *frame) findOutputArguments(source *fragment, statement *pg.CallStmt, call *builtins.Call) (*intoClause, error) {
 	function, _ := call.Function.Definition.(*catalog.Function)
-	into := new(intoClause)
+	into := &intoClause{assignsColumns: true}
 	for index, parameter := range function.Parameters {
 		if !parameter.Mode.IsOutput() {
 			continue

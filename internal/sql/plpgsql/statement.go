@@ -25,6 +25,8 @@ type intoClause struct {
 	isStrict, isSingleRow bool
 	// readsAllRows runs the statement to its end, and counts its rows.
 	readsAllRows bool
+	// assignsColumns gives each target one column, even if the only target is a row variable.
+	assignsColumns bool
 }
 
 func (p *bodyParser) parseInto() *intoClause {
@@ -221,6 +223,8 @@ func (f *frame) runQueryInto(planned *query, parameters []types.Datum, into *int
 	case rowCount > 1 && forbidsSecondRow:
 		return sqlstate.Errorf(sqlstate.TooManyRows, "query returned more than one row").
 			WithHint("Make sure the query returns a single row, or use LIMIT 1.")
+	case into.assignsColumns && len(into.targets) == 1:
+		return f.assign(into.targets[0], first[0], planned.rowType.Fields[0].Type)
 	}
 	return f.assignRow(into.targets, first, planned.rowType)
 }
@@ -306,7 +310,7 @@ func (f *frame) planDynamic(call dynamicCall, node *pg.Node, isCursor bool) (*qu
 	return f.planWithLocks(func() (*query, error) {
 		options, arguments := f.runtime.host.GetPlanOptions(), f.getDynamicArguments(call)
 		options.ParameterTypes, options.ResolveVariable, options.IsCursor = arguments.Types, arguments.ResolveVariable, isCursor
-		return compileQuery(options, node, compileOutputs)
+		return compileQuery(options, node, false)
 	})
 }
 
