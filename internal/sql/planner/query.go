@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 const (
@@ -488,7 +489,35 @@ func (q *queryPlanner) addDistinctAndSort() {
 // that are isCheapAndStable below it, so all rows have the role and the settings of the first. Where it may scan an index instead, it
 // evaluates nothing for a row that is never fetched.
 func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
-	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) && (q.isUnindexedColumn(order[0]) || q.isUnindexedExpr(order[0].Expr))
+	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) &&
+		(q.isUnindexedColumn(order[0]) || q.isUnindexedExpr(order[0].Expr) || q.isUnindexedRelabeling(order[0].Expr))
+}
+
+// isUnindexedRelabeling reports whether key is a table's column with a wider integer type or another collation, and no index key has an
+// expression or a collation of its own for that column. PostgreSQL reads any other relabeling from an index of the column.
+func (q *queryPlanner) isUnindexedRelabeling(key *plan.Expr) (isUnindexed bool) {
+	operand := key.StripRelabeling()
+	isWidened := key.Type.Family == types.FamilyInt && operand.Type.Family == types.FamilyInt && key.Type.Length > operand.Type.Length
+	if operand.Kind != plan.ExprColumn || !isWidened && key.Kind != plan.ExprCollate {
+		return false
+	}
+	q.query.From.VisitLeaves(func(source *plan.Source) {
+		position := slices.Index(source.Columns, operand.Column)
+		if source.Table == nil || position < 0 || position >= len(source.Table.Columns) {
+			return
+		}
+		column := &source.Table.Columns[position]
+		if !isWidened && collation.Lookup(key.Name) == max(collation.Default, column.GetCollatedType().GetCollation()) {
+			return
+		}
+		isUnindexed = !slices.ContainsFunc(source.Table.Indexes, func(index *catalog.Index) bool {
+			return slices.ContainsFunc(index.Keys, func(indexKey catalog.IndexKey) bool {
+				return indexKey.ColumnID == column.ID && indexKey.Collation != "" ||
+					indexKey.Expression != "" && slices.Contains(catalog.ListColumnIDs(index.Dependencies, source.Table.OID), column.ID)
+			})
+		})
+	})
+	return isUnindexed
 }
 
 // isUnindexedExpr reports whether key is computed from an aggregate, a window function or columns of tables, and no index begins with an
