@@ -8,17 +8,22 @@
 
 Any `CALL` flattened an anonymous record in a polymorphic output in the same way, because that rule took it for several outputs.
 
-**Fix.** The rule counts the output parameters (`compileOutputs`), and `EXECUTE` and loops share it. A static `CALL` keeps its plan.
+**Fix.** A procedure with one output parameter has one column in `FROM` (`ReturnsSingleColumn`), for a client, `EXECUTE`, a loop and a static `CALL`.
 
 **Cost.** `EXECUTE 'CALL ...' INTO` a variable of that row type now fails, as in PostgreSQL.
 
 **Tests.** `TestSQL/plpgsql/composite_outputs`, test/bugs/sql/dynamic_call_flattens_composite_output and call_flattens_anonymous_record_output.
 
-## Open
+## A static `CALL`, and the type `record`
 
-An independent tester (a model) of SQL saw two more differences, also on 063643c6. The suspected cause of both is that the call is planned in `FROM`. No fix was attempted.
+An independent tester (a model) of SQL saw two more results of that expansion, also on 063643c6. The first fix had kept it for a static `CALL`, and to resolve the procedure.
 
-| Expected failure in test/bugs/sql | Symptom |
+| Case in test/bugs/sql | Symptom |
 | --- | --- |
-| call_turns_null_composite_output_into_row | A static `CALL` in PL/pgSQL assigns a row of nulls if the only output is a null composite. |
-| call_rejects_only_output_of_type_record | `CALL` gives `42601` if the only output parameter has the type `record`. |
+| call_turns_null_composite_output_into_row | A static `CALL` in PL/pgSQL assigned a row of nulls if the only output was a null composite. |
+| call_rejects_only_output_of_type_record | `CALL` gave `42601` if the only output parameter had the type `record`. |
+
+An output of a type without fields gave `XX000`. A static `CALL` now assigns the column to its argument. `TestSQL/plpgsql/single_outputs` covers all three.
+
+**Limits.** An SQL function can contain a `CALL` with outputs, where PostgreSQL gives `0A000`. Existing functions must keep working, so it still expands a single output there.
+A variable of a domain is accepted as the argument for an output of its base type, where PostgreSQL gives `42601`.

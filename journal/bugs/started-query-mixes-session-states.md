@@ -15,6 +15,7 @@
 | sorted_routine_cursor_reevaluates_select_list (a regression) | Later rows used the loop's time zone | The select list was above the sort. | Built-in and inlinable calls are evaluated before the first row, if the first key is a column whose order no index has. |
 | routine_cursor_sorted_by_expression_reevaluates_select_list (a regression) | The same | That rule knew only columns. | It covers aggregates, window functions and expressions over columns that no expression index reads (`TestSQL/plpgsql/cursors_sorted_by_expression`). |
 | loop_sorted_by_constant_case_evaluates_unfetched_rows (a regression) | A row that is never fetched gave an error | PostgreSQL folds a `CASE` over parameters to an indexed column. | A key with a `CASE` or `COALESCE` whose first argument is constant counts as possibly indexed. If PostgreSQL sorts after all, later rows here use the later settings. |
+| cursor_sorted_by_cast_reevaluates_select_list (in part) | Later rows used the loop's time zone | The rule skipped every cast and `COLLATE` that keeps the value. | It covers a wider integer type and another collation, unless an index has such a key (`TestSQL/plpgsql/cursors_sorted_by_relabeling`). |
 | cursor_ignores_implicit_setting_reads | Text in an earlier `IntervalStyle`, precision or path | The watch knew no casts to text. | It records them. |
 
 A comparison with PostgreSQL, and the plans' code, showed three siblings. A locking query, a join or a correlated subquery reads a batch of rows ahead, which lost all later rows if both tables had a policy. It gives `0A000` once the batch's last row fails its filter (`readAheadCheck`).
@@ -59,6 +60,10 @@ sql/join_loop_that_sets_time_zone_gives_0A000 is a regression from `readAheadChe
 
 A join omits the rows that it has rejected ahead, and returns an outdated row if the batch's last row still passes (sql/started_join_keeps_read_ahead_rows).
 Testing every pending row would cost a batch for each row of a loop that changes a setting, and finds no omitted row.
+An attempt gave joins the batches of a locking query: they start at one row, and stay so after a change. That case and join_loop_that_sets_time_zone_gives_0A000 passed, but a change after the second row still lost a row.
+It did not land: it only moves the fault, and would cost a lookup join a round trip per row in a loop that changes a setting.
 
-A cursor that is sorted by `id::bigint` or a `COLLATE` clause evaluates its select list at each fetch (sql/cursor_sorted_by_cast_reevaluates_select_list). An independent tester (a model) of SQL saw this on 063643c6 too.
-No fix was attempted: the rule must tell such keys from relabelings that an index can serve, and its earlier extensions caused regressions.
+Another attempt watched all settings for every cursor that a routine computes at `OPEN`. cursor_ignores_implicit_setting_reads passed, but three of four catalog loops that call `set_config`, and work without it, got `0A000`. It did not land.
+
+A cursor that is sorted by `id::bigint` evaluates its select list at each fetch if the planner reads that order from an index of `id` (sql/cursor_sorted_by_cast_reevaluates_select_list). An independent tester (a model) of SQL saw this on 063643c6 too.
+The rule for a wider integer type does not reach it, because the plan has no sort. Adding one would make a loop that now streams a large table read and buffer all of it. A cast from `varchar` to `text` stays lazy, with or without an index.

@@ -1,7 +1,7 @@
 """CALL gives 42601 for a procedure whose only output parameter has the type record. PostgreSQL 17 returns its value.
 
 Promise: README.md: results are those of PostgreSQL 17.
-Suspected cause: the call is planned in FROM, where a function that returns record needs a column definition list.
+Cause: the call is planned in FROM, where a function that returns record needs a column definition list.
 With CONTROL=1, the parameter has a named composite type.
 """
 import psycopg

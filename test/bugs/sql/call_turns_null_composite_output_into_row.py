@@ -1,7 +1,7 @@
 """In PL/pgSQL, CALL assigns a row of nulls to a variable if the procedure's only output is a null composite. PostgreSQL 17 assigns NULL.
 
 Promise: README.md: results are those of PostgreSQL 17.
-Suspected cause: a static CALL is planned in FROM, which expands the output into its fields.
+Cause: a static CALL is planned in FROM, which expands the output into its fields.
 With CONTROL=1, the procedure assigns its output.
 """
 from cluster import IS_CONTROL, Cluster, run_case

@@ -1,7 +1,7 @@
 """A routine's cursor that is sorted by a cast or COLLATE of a column formats its later rows under later settings, unlike PostgreSQL 17.
 
 Promise: README.md: results are those of PostgreSQL 17, which evaluates this select list below its sort.
-Suspected cause: a cast that keeps the value counts as neither an unindexed column nor an unindexed expression in sortsBeforeFirstRow.
+Cause: the planner reads the order of id::bigint from the primary key, so there is no sort. The key with COLLATE passes.
 With CONTROL=1, the cursor is sorted by an unindexed column.
 """
 from cluster import IS_CONTROL, Cluster, run_case
