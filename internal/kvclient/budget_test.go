@@ -533,6 +533,24 @@ func TestGrowthBeyondTheReservationStaysWithinTheStorageCeiling(t *testing.T) {
 	commitWithinStorageCeiling(t, cluster, append(blocks, openBlocksUntilRefusal(t, cluster, 1000, rowSize)...), budgetSize)
 }
 
+func TestRollbackOfLaterWritesKeepsTheCommitExemptFromTheStorageCeiling(t *testing.T) {
+	const budgetSize, rowSize = 1 << 20, 900_000
+	cluster := storagetest.NewCluster(t)
+	block := beginTxn(cluster.AddDatabase("test"), true)
+	setBudget(t, cluster, 1e9, 1e9, budgetSize)
+	// The second write is less than 1/32 of the first, so it has no reservation.
+	for key, size := range []int{rowSize, 25_000} {
+		require.NoError(t, errors.Join(block.Put(makeKey(key), make([]byte, size)), block.Check(ctx)))
+	}
+	savepoint := block.Savepoint()
+	require.NoError(t, errors.Join(block.Put(makeKey(2), make([]byte, 100)), block.Check(ctx)))
+	block.RollbackTo(savepoint)
+	for size := rowSize; size > 70_000; size -= 10_000 {
+		openBlocksUntilRefusal(t, cluster, size, size)
+	}
+	requireCommit(t, block)
+}
+
 func TestEstimatedGrowthRefusesNoRewrite(t *testing.T) {
 	const budgetSize, rowSize, blockCount = 8 << 20, 100_000, 20
 	cluster := storagetest.NewCluster(t)

@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -41,8 +42,10 @@ type growth struct {
 	checkedSize int64
 	// reservedSize is the growth that home has last accepted.
 	reservedSize int64
-	// hasAcceptedGrowth is set with reservedSize. isRestored is set while a later rollback to a savepoint may have restored a larger growth.
-	hasAcceptedGrowth, isRestored bool
+	// reservedPosition is the position of the write buffer when reservedSize was set, or zero.
+	reservedPosition kv.Savepoint
+	// isRestored is set once a rollback has undone writes that reservedSize covers, which may have restored a larger growth.
+	isRestored bool
 	// unreservedSize is the part of budgetState.unreservedSize that is this transaction's.
 	unreservedSize int64
 	// increment is nil unless it covers every write since the last measurement.
@@ -174,12 +177,12 @@ func (g *growth) needsReservation() bool {
 }
 
 // invalidateMeasurement follows a rollback to a savepoint, which may have undone deletions.
-func (g *growth) invalidateMeasurement() {
+func (g *growth) invalidateMeasurement(savepoint kv.Savepoint) {
 	if g.txn.writes.isEmpty() {
 		g.releaseBufferedSize()
 	}
 	g.measuredSize, g.addedSize, g.increment = 0, g.bufferedSize, nil
-	g.isRestored = g.hasAcceptedGrowth
+	g.isRestored = g.isRestored || g.reservedPosition >= savepoint
 }
 
 // mayExceedStorageBudget reports whether the upper bound on the growth does not fit, or home refuses all writes.
@@ -284,7 +287,7 @@ func (g *growth) reserveGrowth(ctx context.Context, check *message.CheckGrowth) 
 	err := g.txn.call(ctx, g.txn.database.prefix, &message.Request{Body: check}, new(message.Response))
 	if err == nil {
 		g.reservedSize = check.SizeDelta - check.DroppedSize
-		g.hasAcceptedGrowth, g.isRestored = true, false
+		g.reservedPosition, g.isRestored = g.txn.writes.position, false
 		g.setUnreservedSize(0)
 	}
 	return err

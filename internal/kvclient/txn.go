@@ -255,7 +255,7 @@ func (t *txn) discardWrites(savepoint kv.Savepoint) {
 	t.locks.deferred.rollBackTo(savepoint)
 	clear(t.rows.lockedRows)
 	t.writes.rollBackTo(savepoint)
-	t.growth.invalidateMeasurement()
+	t.growth.invalidateMeasurement(savepoint)
 	t.conditions.pending = slices.DeleteFunc(t.conditions.pending, func(condition pendingCondition) bool { return condition.position >= savepoint })
 	t.drops = slices.DeleteFunc(t.drops, func(drop droppedSpan) bool { return drop.position >= savepoint })
 	if t.schemaChangedAt >= savepoint {
