@@ -202,7 +202,7 @@ func (p *bodyParser) parseCopiedType(names, terminators []string) *types.Type {
 	}
 	p.readText(terminators...)
 	// A polymorphic type remains only in the validation at CREATE FUNCTION.
-	if resolved.IsPolymorphic() || resolved.Element != nil {
+	if resolved.IsPolymorphic() || resolved.Element != nil && !resolved.IsVector() {
 		return resolved
 	}
 	if resolved.GetArrayType() == nil {
