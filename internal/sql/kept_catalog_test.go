@@ -228,7 +228,10 @@ func TestReadOnlyBlockComparesRolesAndRenames(t *testing.T) {
 		{view + "id, n FROM live", "ALTER TABLE live RENAME n TO amount; CREATE OR REPLACE VIEW exposed AS SELECT id, amount + 1 AS n FROM live", readView, "40001"},
 		{policy + "(1 NOT IN (SELECT id FROM other))", "ALTER TABLE other RENAME id TO key", readTable, "100"},
 		{hiddenType + view + "'red'::hidden.color FROM live", "REVOKE USAGE ON SCHEMA hidden FROM analyst", readView, "100"},
-		{"REVOKE SELECT ON live FROM team; GRANT SELECT (id, n) ON live TO team", "ALTER TABLE live DROP n", readTable, "100"},
+		{"REVOKE SELECT ON live FROM team; GRANT SELECT (id, n) ON live TO team", "REVOKE SELECT (n) ON live FROM team; ALTER TABLE live DROP n", "SELECT max(n) FROM live", "42501"},
+		{"", "REVOKE SELECT ON live FROM team; GRANT SELECT (id) ON live TO team; ALTER TABLE live DROP n", "SELECT max(n) FROM live", "42501"},
+		{policy + "(id > 0)", "DROP POLICY own ON live; " + policy + "(id > 0)", readTable, "100"},
+		{policy + "(id > 0)", "DROP POLICY own ON live; " + policy + "(id > 1)", readTable, "40001"},
 	} {
 		t.Run(testCase.change, func(t *testing.T) {
 			t.Parallel()

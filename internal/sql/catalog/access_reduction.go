@@ -62,7 +62,7 @@ func mayHideRowsByPolicy(before, after []*Policy, isEquivalent func(old, current
 }
 
 // LosesReadPrivilege reports whether roleOID has a privilege that a query can need on object, and lacks it in changed. A
-// dropped object or column loses none.
+// dropped object loses none. A dropped column loses its own privileges, because a REVOKE may have preceded the drop.
 func (c *Catalog) LosesReadPrivilege(changed *Catalog, roleOID OID, object Object) bool {
 	after := changed.GetObject(object.GetHeader().OID)
 	if after == nil {
@@ -77,8 +77,7 @@ func (c *Catalog) LosesReadPrivilege(changed *Catalog, roleOID OID, object Objec
 		return slices.ContainsFunc([]Privileges{PrivilegeSelect, PrivilegeUsage, PrivilegeExecute}, isLost)
 	}
 	return slices.ContainsFunc(table.Columns, func(column Column) bool {
-		return after.(*Table).FindColumnByID(column.ID) >= 0 &&
-			c.HasColumnPrivilege(roleOID, table, PrivilegeSelect, column.ID) && !changed.HasColumnPrivilege(roleOID, after.(*Table), PrivilegeSelect, column.ID)
+		return c.HasColumnPrivilege(roleOID, table, PrivilegeSelect, column.ID) && !changed.HasColumnPrivilege(roleOID, after.(*Table), PrivilegeSelect, column.ID)
 	})
 }
 
@@ -112,7 +111,7 @@ func (c *Catalog) MayLoseRows(changed *Catalog, roleOID OID, table *Table) bool 
 		return table.GetOwner() != after.GetOwner() || table.mayHideRows(after)
 	}
 	selectsSameRows := func(old, current *Policy) bool {
-		return old.OID == current.OID && old.Restrictive == current.Restrictive && slices.Equal(old.Dependencies, current.Dependencies) &&
+		return old.Restrictive == current.Restrictive && slices.Equal(old.Dependencies, current.Dependencies) &&
 			c.isSameStoredText(changed, old.Using, current.Using, slices.Concat(old.Dependencies, []Dependency{{OID: table.OID}}))
 	}
 	return changed.EnforcesPolicies(access, after) && (!c.EnforcesPolicies(access, table) ||

@@ -193,7 +193,13 @@ func (r *Runner) compareRoles(kept, latest *catalog.Catalog, roleOIDs []catalog.
 			return newAccessRuleError("name", old)
 		}
 	}
-	for _, test := range r.catalogReads.membershipTests {
+	tests := r.catalogReads.membershipTests
+	if len(tests) > 0 && !slices.ContainsFunc(kept.ListRoles(), func(role *catalog.Role) bool {
+		return !kept.HasSameRecord(latest, role.OID) && kept.MayReduceAccess(latest, role.OID)
+	}) {
+		tests = nil // Each test lists all roles of its member several times.
+	}
+	for _, test := range tests {
 		if role := kept.GetRole(test.ObjectOID); role == nil {
 			continue
 		} else if err := r.meter.Step(stepsPerAccessComparison); err != nil {

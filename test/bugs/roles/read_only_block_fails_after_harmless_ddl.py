@@ -6,7 +6,6 @@ object, or once a function or view is replaced or dropped.
 Causes, in the order of VARIANTS:
 1, 2. isSameStoredText requires equal token counts, but the rename of a selected column adds an alias.
 3, 4. compareAccess tests the schema of every used type for the session's role, even if only a view or a definer function has named it.
-5. LosesReadPrivilege takes a dropped column as a lost column privilege.
 CONTROL=1 makes each change before the block begins.
 """
 from cluster import IS_CONTROL, Cluster, run_case
@@ -23,7 +22,6 @@ VARIANTS = [
     (PRIVATE_SCHEMA + "CREATE VIEW exposed AS SELECT id FROM note WHERE state = 'open'", REVOKE_USAGE, READ_VIEW),
     (PRIVATE_SCHEMA + "CREATE FUNCTION get_id() RETURNS int SECURITY DEFINER LANGUAGE plpgsql AS 'DECLARE state private.state; BEGIN RETURN 1; END'",
      REVOKE_USAGE, "SELECT get_id()"),
-    ("REVOKE SELECT ON note FROM member; GRANT SELECT (id, body) ON note TO member", "ALTER TABLE note DROP body", READ_TABLE),
 ]
 
 
