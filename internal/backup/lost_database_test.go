@@ -15,6 +15,7 @@ import (
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 )
@@ -69,6 +70,24 @@ func TestRepeatedDeletionCoversADatabaseThatARecoveryHasLost(t *testing.T) {
 			require.Equal(t, later.expected, exportRows(t, recovered, "app"))
 		})
 	}
+}
+
+func TestDeletionOfAnImportedDatabaseCoversALostOne(t *testing.T) {
+	t.Parallel()
+	f := newFixture(t, fastInterval)
+	f.loseWrites(func() { f.createDatabase("app") })
+	// Without an upload of the imported database, only the tombstones supersede the lost one.
+	f.stopUploader()
+	create := &message.Create{Header: kv.Header{CreationVersion: 1}}
+	_, err := f.ImportDatabase(t.Context(), "app", create, func(func([]kv.Pair, error) bool) {})
+	require.NoError(t, err)
+	require.NoError(t, f.DeleteDatabase(t.Context(), "app"))
+	f.restartNode()
+	f.waitUntilUploaded()
+	report, err := ClusterRestore{Source: f.config.Store, Target: Config{Client: storagetest.NewCluster(t).Client}}.Run(t.Context())
+	require.NoError(t, err)
+	require.Zero(t, report.RestoredCount)
+	require.Contains(t, report.Failures["app"], "--ignore-deletions-in first")
 }
 
 func TestDeletionWithALateClockCoversALostDatabase(t *testing.T) {

@@ -57,3 +57,15 @@ An independent tester (a model) of the backup found it, also on 063643c6.
 **Cost.** One more key and tombstone for each such deletion.
 
 **Test.** test/bugs/backup/deletion_of_predecessor_revives_lost_successor.
+
+## Behind an imported database
+
+An independent tester (a model) of the backup found it, also on 063643c6.
+
+**Cause.** After the recovery, the name got an imported database, which was deleted before its first upload. Its ID was below the lost database's versions, and its header named no recovery, so the fix above did not apply.
+
+**Fix.** In a range that has been through a recovery, that fix also covers each database that was imported or restored.
+
+**Cost.** One more key and tombstone for each such deletion.
+
+**Tests.** `TestDeletionOfAnImportedDatabaseCoversALostOne`, test/bugs/backup/deletion_of_imported_database_revives_lost_one.

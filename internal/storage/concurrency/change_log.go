@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 // BackupListener learns which of a node's databases need an upload. Its methods do not block, and may retain their arguments.
@@ -100,8 +101,8 @@ func (a *attempt) describeChange(pending *proposal, version kv.Version) message.
 func (a *attempt) logDeletionLocked(pending *proposal, version kv.Version) {
 	listener, name, databaseID := a.server.config.Backup, keys.GetDatabaseName(a.tenant.prefix), a.header.GetCreationVersion()
 	databaseIDs := []kv.Version{databaseID}
-	if a.header.RecoveryVersion != 0 {
-		// A forced recovery may have lost a successor of the database, which version covers as in deleteAbsentDatabase.
+	if a.header.RecoveryVersion != 0 || a.header.CreationVersion != 0 && replica.HasBeenRecovered(a.view.leader.leadership.GetDescriptor()) {
+		// A forced recovery may have lost a database of the name above a recovered or imported ID. version covers it as in deleteAbsentDatabase.
 		databaseIDs = append(databaseIDs, version)
 	}
 	for _, id := range databaseIDs {
