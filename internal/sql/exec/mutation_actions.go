@@ -2,6 +2,7 @@ package exec
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sort"
 
@@ -79,7 +80,7 @@ func (q *mutationQueue) enforceRemovals(removals []*removal, checks []queuedPare
 	}
 	var err error
 	if dependsOnParentOrder(searches) || len(searches) > 1 && slices.ContainsFunc(searches, (*childSearch).firesTriggers) ||
-		slices.ContainsFunc(searches, (*childSearch).firesBeforeRowTriggers) || changesRequiredKeys(searches, checks) {
+		slices.ContainsFunc(searches, (*childSearch).firesBeforeRowTriggers) || q.changesRequiredKeys(searches, checks) {
 		searches, err = q.splitByKey(searches)
 	} else if len(checks) > 0 {
 		checks, err = q.resolveChecksOfChildren(searches, checks)
@@ -118,14 +119,38 @@ func (q *mutationQueue) enforceRemovals(removals []*removal, checks []queuedPare
 	return q.runParentChecks(checks)
 }
 
-// changesRequiredKeys reports whether an action of searches can add or remove a key that one of checks requires.
-func changesRequiredKeys(searches []*childSearch, checks []queuedParentCheck) bool {
+// changesRequiredKeys reports whether an action of searches can add or remove a key that one of checks requires. Only a check
+// between two removed keys counts, because any other precedes or follows all grouped actions.
+func (q *mutationQueue) changesRequiredKeys(searches []*childSearch, checks []queuedParentCheck) bool {
+	firstNumber, lastNumber := math.MaxInt, 0
+	for _, search := range searches {
+		firstNumber, lastNumber = min(firstNumber, search.keys[0].sequenceNumber), max(lastNumber, search.keys[len(search.keys)-1].sequenceNumber)
+	}
 	return slices.ContainsFunc(searches, func(search *childSearch) bool {
+		if len(checks) == 0 || len(search.children) == 0 || !plan.IsModifyingAction(search.action) {
+			return false
+		}
 		isAssigned := func(position int) bool { return slices.Contains(search.reference.ChildPositions, position) }
-		return len(search.children) > 0 && plan.IsModifyingAction(search.action) && slices.ContainsFunc(checks, func(check queuedParentCheck) bool {
-			return check.reference.Parent.OID == search.reference.Child.OID &&
-				(search.getChildEvent() == catalog.TriggerOnDelete || slices.ContainsFunc(check.reference.ParentPositions, isAssigned))
-		})
+		requiredKeys := map[string]bool{}
+		for _, check := range checks {
+			reference := check.reference
+			switch {
+			case check.removedKeyCount < firstNumber || check.removedKeyCount >= lastNumber || reference.Parent.OID != search.reference.Child.OID:
+			case search.getChildEvent() != catalog.TriggerOnDelete:
+				if slices.ContainsFunc(reference.ParentPositions, isAssigned) {
+					return true
+				}
+			case reference.ParentPath.Index != reference.Parent.Primary:
+				return true
+			default:
+				key, err := appendRequiredKey(q.environment, nil, reference, check.values)
+				if err != nil {
+					return true // verify reports err at the check's position.
+				}
+				requiredKeys[string(key)] = true
+			}
+		}
+		return slices.ContainsFunc(search.children, func(child childRow) bool { return requiredKeys[string(child.key)] })
 	})
 }
 

@@ -46,9 +46,10 @@ type mutationQueue struct {
 	calls       []queuedCall
 	// constraintWork follows the last of calls.
 	constraintWork
-	// postponedChecks follow all other work.
+	// postponedChecks precede the next AFTER trigger that an action has queued, or else follow all other work.
 	postponedChecks              []*parentCheck
 	chargedSize, removedKeyCount int
+	hasCalledTrigger             bool
 }
 
 // getWriter returns the statement's writer of target, attached to environment.
@@ -111,6 +112,7 @@ func (q *mutationQueue) finish() error {
 			q.calls[i].precedingWork.orderChecks()
 		}
 	}
+	ownCallCount := len(q.calls)
 	for index := 0; ; index++ {
 		for index == len(q.calls) && len(q.removals) > 0 {
 			if err := q.runRemovals(&q.constraintWork); err != nil {
@@ -130,6 +132,12 @@ func (q *mutationQueue) finish() error {
 			return err
 		}
 		if queued := q.calls[index]; !queued.isCanceled {
+			if index >= ownCallCount {
+				if err := q.runPostponedChecks(); err != nil {
+					return err
+				}
+			}
+			q.hasCalledTrigger = true
 			q.closeTransitions(queued.call)
 			if _, err := q.environment.Triggers.CallTrigger(q.environment, queued.call); err != nil {
 				return err
@@ -172,6 +180,14 @@ func (q *mutationQueue) closeTransitions(call TriggerCall) {
 func (q *mutationQueue) runRemovals(work *constraintWork) error {
 	for ; work.examinedCount < len(work.parentChecks); work.examinedCount++ {
 		if check := &work.parentChecks[work.examinedCount]; check.precedesParentWrite(q.environment) {
+			if err := check.verify(q.environment); err != nil {
+				return err
+			}
+		}
+	}
+	// PostgreSQL checks a row that a trigger has rewritten within that trigger, so this check must not be postponed.
+	for i := 0; q.hasCalledTrigger && i < len(work.orderedChecks); i++ {
+		if check := &work.orderedChecks[i]; check.isRewritten(q.environment) && check.precedesParentWrite(q.environment) {
 			if err := check.verify(q.environment); err != nil {
 				return err
 			}
@@ -227,7 +243,10 @@ func (q *mutationQueue) runWork(work constraintWork) error {
 			return err
 		}
 	}
-	if err := q.runParentChecks(work.orderedChecks); err != nil {
+	if q.hasCalledTrigger && len(work.orderedChecks) > 0 {
+		// A trigger may have rewritten the rows, which must not postpone their checks.
+		work.parentChecks = slices.Concat(work.orderedChecks, work.parentChecks)
+	} else if err := q.runParentChecks(work.orderedChecks); err != nil {
 		return err
 	}
 	for i := range work.parentChecks {
