@@ -27,3 +27,10 @@ An output of a type without fields gave `XX000`. A static `CALL` now assigns the
 
 **Limits.** An SQL function can contain a `CALL` with outputs, where PostgreSQL gives `0A000`. Existing functions must keep working, so it still expands a single output there.
 A variable of a domain is accepted as the argument for an output of its base type, where PostgreSQL gives `42601`.
+
+That assignment lost a variable's domain over a composite type (test/bugs/sql/call_loses_domain_of_composite_output, a regression). Such a variable is assigned by fields again, unless the output is null.
+
+## Open
+
+`CALL p(NULL)` gives `23502` if the `OUT` parameter has a `NOT NULL` domain, also on 063643c6 (test/bugs/sql/call_rejects_null_for_output_of_not_null_domain).
+`describeRoutine` makes each `OUT` parameter `INOUT`, so the placeholder is cast to the domain and checked. No fix was tried.

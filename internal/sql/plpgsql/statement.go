@@ -224,7 +224,13 @@ func (f *frame) runQueryInto(planned *query, parameters []types.Datum, into *int
 		return sqlstate.Errorf(sqlstate.TooManyRows, "query returned more than one row").
 			WithHint("Make sure the query returns a single row, or use LIMIT 1.")
 	case into.assignsColumns && len(into.targets) == 1:
-		return f.assign(into.targets[0], first[0], planned.rowType.Fields[0].Type)
+		valueType, declared := planned.rowType.Fields[0].Type, f.variables[into.targets[0].slot].declaredType
+		if declared.Domain != nil && declared.Family == types.FamilyRecord && valueType.Family == types.FamilyRecord && !first[0].IsNull() {
+			// assign would keep the value's own row type, which can lack the domain.
+			record := first[0].GetRecord()
+			return f.assignRow(into.targets, record.Values, types.NewRecordType(record.Type.Fields))
+		}
+		return f.assign(into.targets[0], first[0], valueType)
 	}
 	return f.assignRow(into.targets, first, planned.rowType)
 }
