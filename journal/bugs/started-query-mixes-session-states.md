@@ -16,6 +16,8 @@
 | routine_cursor_sorted_by_expression_reevaluates_select_list (a regression) | The same | That rule knew only columns. | It covers aggregates, window functions and expressions over columns that no expression index reads (`TestSQL/plpgsql/cursors_sorted_by_expression`). |
 | loop_sorted_by_constant_case_evaluates_unfetched_rows (a regression) | A row that is never fetched gave an error | PostgreSQL folds a `CASE` over parameters to an indexed column. | A key with a `CASE` or `COALESCE` whose first argument is constant counts as possibly indexed. If PostgreSQL sorts after all, later rows here use the later settings. |
 | cursor_sorted_by_cast_reevaluates_select_list (in part) | Later rows used the loop's time zone | The rule skipped every cast and `COLLATE` that keeps the value. | It covers a wider integer type and another collation, unless an index has such a key (`TestSQL/plpgsql/cursors_sorted_by_relabeling`). |
+| loop_sorted_by_foldable_expression_evaluates_unfetched_rows (a regression) | A row that is never fetched gave an error | PostgreSQL also folds a null or Boolean operand, an inlinable function and a wider `varchar`. | A key with one of those, any parameter or a user's function counts as possibly indexed (`isFoldable`). |
+| sorted_cursor_evaluates_expensive_select_list_for_all_rows (a regression) | The first `FETCH` of a ranked search gave `53400` | PostgreSQL postpones an item that costs over 10 operators. | A sort by an expression evaluates nothing early if an item has over 10 calls or parses text for a search (`TestSQL/plpgsql/cursors_with_expensive_select_list`). |
 | cursor_ignores_implicit_setting_reads | Text in an earlier `IntervalStyle`, precision or path | The watch knew no casts to text. | It records them. |
 
 A comparison with PostgreSQL, and the plans' code, showed three siblings. A locking query, a join or a correlated subquery reads a batch of rows ahead, which lost all later rows if both tables had a policy. It gives `0A000` once the batch's last row fails its filter (`readAheadCheck`).
@@ -67,3 +69,9 @@ Another attempt watched all settings for every cursor that a routine computes at
 
 A cursor that is sorted by `id::bigint` evaluates its select list at each fetch if the planner reads that order from an index of `id` (sql/cursor_sorted_by_cast_reevaluates_select_list). An independent tester (a model) of SQL saw this on 063643c6 too.
 The rule for a wider integer type does not reach it, because the plan has no sort. Adding one would make a loop that now streams a large table read and buffer all of it. A cast from `varchar` to `text` stays lazy, with or without an index.
+
+A sort key with a parameter or a user's function leaves the select list above the sort, also where PostgreSQL sorts (sql/cursor_sorted_by_parameter_reevaluates_select_list, which passes on 063643c6).
+Evaluating it early was tried, and failed loops for rows that they never fetch: PostgreSQL's plan depends on the parameter's value, which this planner does not have.
+
+A sort by an unindexed column still evaluates expensive built-in calls for all rows (sql/cursor_sorted_by_column_evaluates_expensive_select_list, which passes on 063643c6).
+No fix was tried. `isExpensiveAndStable` could cover columns too, but a `FOR` loop, which PostgreSQL evaluates early at any cost, would then use later settings.

@@ -3,6 +3,7 @@ package planner
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
@@ -490,7 +491,8 @@ func (q *queryPlanner) addDistinctAndSort() {
 // evaluates nothing for a row that is never fetched.
 func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
 	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) &&
-		(q.isUnindexedColumn(order[0]) || q.isUnindexedExpr(order[0].Expr) || q.isUnindexedRelabeling(order[0].Expr))
+		(q.isUnindexedColumn(order[0]) ||
+			(q.isUnindexedExpr(order[0].Expr) || q.isUnindexedRelabeling(order[0].Expr)) && !slices.ContainsFunc(q.pendingTargets, isExpensiveAndStable))
 }
 
 // isUnindexedRelabeling reports whether key is a table's column with a wider integer type or another collation, and no index key has an
@@ -523,7 +525,7 @@ func (q *queryPlanner) isUnindexedRelabeling(key *plan.Expr) (isUnindexed bool) 
 // isUnindexedExpr reports whether key is computed from an aggregate, a window function or columns of tables, and no index begins with an
 // expression that can read those columns.
 func (q *queryPlanner) isUnindexedExpr(key *plan.Expr) bool {
-	if key.Contains(hasConstantSelector) {
+	if key.Contains(isFoldable) || isCastWithinFamily(key) {
 		return false
 	}
 	if key.ContainsKind(plan.ExprAggregate) || key.ContainsKind(plan.ExprWindow) || key.IsVolatile() {
@@ -546,11 +548,37 @@ func (q *queryPlanner) isUnindexedExpr(key *plan.Expr) bool {
 	return columns.IsEmpty()
 }
 
-// hasConstantSelector reports whether expr is a CASE or COALESCE whose first argument depends only on constants and parameters.
-// PostgreSQL can fold it to an indexed column, or to a constant that leaves the order to the next key.
-func hasConstantSelector(expr *plan.Expr) bool {
-	return (expr.Kind == plan.ExprCase || expr.Kind == plan.ExprCoalesce) &&
-		expr.Args[0].GetVolatility() == builtins.Immutable && expr.Args[0].CollectColumns().IsEmpty()
+// isFoldable reports whether PostgreSQL may simplify expr, and so turn a sort key that contains it into an indexed column, or into a
+// constant that leaves the order to the next key.
+func isFoldable(expr *plan.Expr) bool {
+	isConstant := func(arg *plan.Expr) bool {
+		return arg.GetVolatility() == builtins.Immutable && arg.CollectColumns().IsEmpty()
+	}
+	switch {
+	case expr.Kind == plan.ExprParameter:
+		return true
+	case expr.IsRegister():
+		return false
+	case expr.Kind == plan.ExprCase || expr.Kind == plan.ExprCoalesce:
+		return isConstant(expr.Args[0])
+	case expr.Call != nil:
+		if _, isUserFunction := expr.Call.Function.Definition.(*catalog.Function); isUserFunction {
+			return true
+		}
+	}
+	isNull := func(node *plan.Expr) bool { return node.Kind == plan.ExprConstant && node.Value.IsNull() }
+	return slices.ContainsFunc(expr.Args, func(arg *plan.Expr) bool {
+		return isConstant(arg) && (arg.Type.Family == types.FamilyBool || arg.Contains(isNull))
+	})
+}
+
+// isCastWithinFamily reports whether key only converts a column within its type family, which PostgreSQL may reduce to the column.
+func isCastWithinFamily(key *plan.Expr) bool {
+	operand := key
+	for operand.Kind == plan.ExprCast || operand.Kind == plan.ExprDomain || operand.Kind == plan.ExprCollate {
+		operand = operand.Args[0]
+	}
+	return operand.Kind == plan.ExprColumn && operand.Type.Family == key.Type.Family
 }
 
 // hasExpressionIndex reports whether an index of table begins with an expression and depends on the column with columnID.
@@ -587,6 +615,21 @@ func isCheapAndStable(target plan.Projection) bool {
 		}
 		definition, isUserFunction := node.Call.Function.Definition.(*catalog.Function)
 		return node.Kind == plan.ExprSubquery || isUserFunction && !binder.IsInlinable(definition)
+	})
+}
+
+// isExpensiveAndStable reports whether target isCheapAndStable by its kinds of calls, but costs so much that PostgreSQL's cursor
+// evaluates it above the sort: it has more than 10 calls, or parses text for a search.
+func isExpensiveAndStable(target plan.Projection) bool {
+	const maxCallCount = 10
+	callCount := 0
+	return isCheapAndStable(target) && target.Expr.Contains(func(node *plan.Expr) bool {
+		if node.IsRegister() || node.Call == nil {
+			return false
+		}
+		callCount++
+		return callCount > maxCallCount || node.Name == "ts_headline" || node.Name == "@@" ||
+			strings.HasSuffix(node.Name, "to_tsvector") || strings.HasSuffix(node.Name, "to_tsquery")
 	})
 }
 

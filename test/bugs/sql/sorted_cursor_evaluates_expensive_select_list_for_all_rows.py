@@ -1,0 +1,34 @@
+"""On the default budget, the first FETCH of a ranked text search gets 53400. PostgreSQL 17 and 063643c6 compute only the fetched headlines.
+
+Promise: README.md: results are those of PostgreSQL 17, which evaluates a cursor's expensive select items above its sort.
+Cause: isCheapAndStable ignores the cost of a built-in function. make_sort_input_target postpones an item that costs over 10 operators,
+such as ts_headline or to_tsvector, in a cursor or under a LIMIT.
+With CONTROL=1, the select list has no ts_headline.
+"""
+import psycopg
+
+from cluster import IS_CONTROL, Cluster, run_case
+
+SCHEMA = """
+CREATE TABLE article (id int PRIMARY KEY, body text, terms tsvector);
+INSERT INTO article SELECT id, repeat('the quick brown fox jumps over lazy dogs ', 25), 'fox:1' FROM generate_series(1, 20000) id
+"""
+SELECT_ITEM = "body" if IS_CONTROL else "ts_headline(body, to_tsquery('fox'))"
+DECLARE = f"DECLARE results CURSOR FOR SELECT {SELECT_ITEM} FROM article ORDER BY ts_rank(terms, to_tsquery('fox')) DESC"
+
+
+def check() -> str | None:
+    with Cluster("--storage-nodes", "1", "--query-nodes", "1") as cluster:
+        cluster.create_database("shop", budget={})
+        connection = cluster.connect("shop")
+        connection.execute(SCHEMA)
+        try:
+            with connection.transaction():
+                connection.execute(DECLARE)
+                connection.execute("FETCH 10 FROM results")
+        except psycopg.errors.ConfigurationLimitExceeded as error:
+            return f"FETCH 10 gave 53400 ({error.diag.message_hint}), expected 10 rows"
+        return None
+
+
+run_case(check)
