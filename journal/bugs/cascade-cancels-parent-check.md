@@ -13,7 +13,7 @@ Any other check follows the cascade, unless its parent's key was written after i
 
 **Cost.** Only in a statement with several writes: a level that runs key by key takes a round trip for each key whose children an earlier action has changed.
 
-**Tests.** `TestSQL/dml/checks_before_actions`, and in test/bugs/sql cascade_deletes_row_that_fails_parent_check, second_cascade_level_cancels_parent_check, parent_check_precedes_earlier_cascade,
+**Tests.** `TestSQL/dml/checks_before_actions`, `TestUnaffectedParentCheckKeepsCascadeGrouped`, and in test/bugs/sql cascade_deletes_row_that_fails_parent_check, second_cascade_level_cancels_parent_check, parent_check_precedes_earlier_cascade,
 parent_check_survives_earlier_set_null and later_cascade_runs_with_earlier_one_before_parent_check.
 Against the attempt ced13dd2 below: tenant_rename_fails_parent_check_of_grouped_cascade, tenant_rename_runs_key_by_key_and_exhausts_budget, bulk_delete_fails_parent_check_of_grouped_cascade and delete_with_trigger_skips_check_of_removed_default.
 Against the postponement and the split: postponed_parent_check_follows_later_trigger, trigger_update_lets_cascade_cancel_parent_check and bulk_delete_beside_insert_runs_key_by_key_and_exhausts_budget.

@@ -93,6 +93,22 @@ func TestMutationRoundTrips(t *testing.T) {
 	}
 }
 
+func TestUnaffectedParentCheckKeepsCascadeGrouped(t *testing.T) {
+	const rowCount = 200
+	connection, sender := connectWithRecorder(t)
+	connection.Run(`CREATE TABLE account (id int PRIMARY KEY);
+		CREATE TABLE post (id int PRIMARY KEY, author_id int REFERENCES account ON DELETE CASCADE, editor_id int REFERENCES account ON DELETE SET NULL);
+		CREATE INDEX ON post (author_id); CREATE INDEX ON post (editor_id);
+		CREATE TABLE note (post_id int REFERENCES post, account_id int);
+		INSERT INTO account VALUES (0); INSERT INTO post VALUES (0, 0, 0)`)
+	for _, selectList := range []string{"0, count(*)", "0, id"} {
+		connection.Run(fmt.Sprintf("INSERT INTO account SELECT generate_series(1, %d); INSERT INTO post SELECT id, id, id FROM account WHERE id > 0", rowCount))
+		before := sender.requestCount.Load()
+		connection.Run("WITH deleted AS (DELETE FROM account WHERE id > 0 RETURNING id) INSERT INTO note SELECT " + selectList + " FROM deleted")
+		assert.Less(t, sender.requestCount.Load()-before, int64(rowCount/4), selectList)
+	}
+}
+
 // An update that storage applies by itself must give the outcome of the same update in a transaction block.
 func TestPatchMatchesOrdinaryUpdate(t *testing.T) {
 	connection, sender := connectWithRecorder(t)

@@ -13,7 +13,7 @@ SCHEMA = """
 CREATE TABLE article (id int PRIMARY KEY, body text, terms tsvector);
 INSERT INTO article SELECT id, repeat('the quick brown fox jumps over lazy dogs ', 25), 'fox:1' FROM generate_series(1, 20000) id
 """
-SELECT_ITEM = "body" if IS_CONTROL else "ts_headline(body, to_tsquery('fox'))"
+SELECT_ITEM = "body" if IS_CONTROL else "ts_headline(repeat(body, 4), to_tsquery('fox'))"
 DECLARE = f"DECLARE results CURSOR FOR SELECT {SELECT_ITEM} FROM article ORDER BY ts_rank(terms, to_tsquery('fox')) DESC"
 
 
