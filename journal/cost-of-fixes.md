@@ -47,12 +47,14 @@ A third series compared 2f8ccf3e. The first query's latency was not recorded in 
 | `payload`, commits/s | 75, 74, 80 | 58, 67, 60 |
 | `orm-order-uniform`, commits/s | 694, 680, 772 | 455, 501, 497 |
 
+[The manual](../docs/benchmarks.md#cost-of-the-correctness-fixes) has the last series, of 9ac56aab.
+
 The files in [bugs](bugs) have the costs of single fixes, from single runs on a busy machine. The largest are these:
 
 | Fix | Cost |
 | --- | --- |
 | [Confirmation of old disks](bugs/outdated-version-confirms-rolled-back-volume.md) | After a reboot beside a silent peer, a node serves nothing until that peer returns or is replaced, or the operator passes `--accept-old-disk`. |
-| [Changes of access](bugs/recovery-undoes-change-of-access.md) | They get 503 while the backup store is unavailable. In SQL, a reduction of access waits for one upload. |
+| [Changes of access](bugs/recovery-undoes-change-of-access.md) | They get 503 while the backup store is unavailable. In SQL, a reduction of access waits for one upload, also beyond `statement_timeout`. |
 | [Hidden rows](bugs/row-lock-reveals-hidden-row.md) | A write by key under a policy takes one more round trip. Updates of one row by 16 clients fell from 7,555 to 2,977 in 4 s. |
 | [Functions of indexes](bugs/index-functions-depend-on-session.md) | One more key for each indexed row, which a change of that row reads. |
 | [The trusted link rate](bugs/outdated-link-rate-acknowledges-large-commits.md) | A lone `COPY` of 20 MB took 1.0 to 1.4 s in place of 0.3 to 0.5 s. With a distant store, one database loads at a third of its former rate. |
