@@ -551,6 +551,22 @@ func TestRollbackOfLaterWritesKeepsTheCommitExemptFromTheStorageCeiling(t *testi
 	requireCommit(t, block)
 }
 
+func TestRollbackOfARefusedWriteAllowsReadsAndDeletes(t *testing.T) {
+	const budgetSize, rowSize = 1 << 20, 900_000
+	cluster := storagetest.NewCluster(t)
+	block := beginTxn(cluster.AddDatabase("test"), true)
+	setBudget(t, cluster, 1e9, 1e9, budgetSize)
+	require.NoError(t, errors.Join(block.Put(makeKey(0), make([]byte, 100)), block.Check(ctx)))
+	savepoint := block.Savepoint()
+	openBlocksUntilRefusal(t, cluster, 1000, rowSize)
+	require.ErrorContains(t, errors.Join(block.Put(makeKey(1), make([]byte, rowSize)), block.Check(ctx)), overStorageBudget)
+	block.RollbackTo(savepoint)
+	require.NoError(t, block.Check(ctx))
+	block.RollbackTo(savepoint)
+	require.NoError(t, errors.Join(block.Delete(makeKey(2)), block.Check(ctx)))
+	requireCommit(t, block)
+}
+
 func TestEstimatedGrowthRefusesNoRewrite(t *testing.T) {
 	const budgetSize, rowSize, blockCount = 8 << 20, 100_000, 20
 	cluster := storagetest.NewCluster(t)

@@ -40,6 +40,9 @@ type growth struct {
 	measuredSize, addedSize int64
 	// checkedSize is bufferedSize at the last checkStorageBudget that has passed.
 	checkedSize int64
+	// uncheckedPosition is that of the first write since then. undoneSize counts the writes that were rolled back before any check had passed.
+	uncheckedPosition kv.Savepoint
+	undoneSize        int64
 	// reservedSize is the growth that home has last accepted.
 	reservedSize int64
 	// reservedPosition is the position of the write buffer when reservedSize was set, or zero.
@@ -122,6 +125,9 @@ func (g *growth) bufferWrite(key []byte, added version) error {
 		g.releaseBufferedSize()
 	}
 	t.meter.RecordWrite()
+	if g.checkedSize == g.bufferedSize {
+		g.uncheckedPosition = t.writes.position
+	}
 	// The increment ends with a failed write, and once a measurement is cheap beside the writes since the last.
 	increment := g.increment
 	g.increment = nil
@@ -181,7 +187,11 @@ func (g *growth) invalidateMeasurement(savepoint kv.Savepoint) {
 	if g.txn.writes.isEmpty() {
 		g.releaseBufferedSize()
 	}
-	g.measuredSize, g.addedSize, g.increment = 0, g.bufferedSize, nil
+	// Without the writes of a failed statement, all remaining ones have passed a check.
+	if g.uncheckedPosition >= savepoint {
+		g.undoneSize, g.checkedSize = g.undoneSize+g.bufferedSize-g.checkedSize, g.bufferedSize
+	}
+	g.measuredSize, g.addedSize, g.increment = 0, g.bufferedSize-g.undoneSize, nil
 	g.isRestored = g.isRestored || g.reservedPosition >= savepoint
 }
 
