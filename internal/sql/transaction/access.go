@@ -186,6 +186,12 @@ func (r *Runner) compareAccessRules(kept, latest *catalog.Catalog, objects []cat
 	return r.compareRoles(kept, latest, roleOIDs)
 }
 
+// membershipComparison identifies one repetition of catalogReads.membershipTests, which only grows within a transaction.
+type membershipComparison struct {
+	kept, latest *catalog.Catalog
+	testCount    int
+}
+
 // compareRoles returns 40001 if latest lacks the name of the login or of one of roleOIDs, or a membership that an access rule may have tested.
 func (r *Runner) compareRoles(kept, latest *catalog.Catalog, roleOIDs []catalog.OID) error {
 	for _, oid := range slices.Concat(roleOIDs, []catalog.OID{r.Session.GetLoginRole()}) {
@@ -194,7 +200,8 @@ func (r *Runner) compareRoles(kept, latest *catalog.Catalog, roleOIDs []catalog.
 		}
 	}
 	tests := r.catalogReads.membershipTests
-	if len(tests) > 0 && !slices.ContainsFunc(kept.ListRoles(), func(role *catalog.Role) bool {
+	comparison := membershipComparison{kept: kept, latest: latest, testCount: len(tests)}
+	if len(tests) == 0 || comparison == r.catalogReads.passedComparison || !slices.ContainsFunc(kept.ListRoles(), func(role *catalog.Role) bool {
 		return !kept.HasSameRecord(latest, role.OID) && kept.MayReduceAccess(latest, role.OID)
 	}) {
 		tests = nil // Each test lists all roles of its member several times.
@@ -208,6 +215,7 @@ func (r *Runner) compareRoles(kept, latest *catalog.Catalog, roleOIDs []catalog.
 			return newAccessRuleError("membership", role)
 		}
 	}
+	r.catalogReads.passedComparison = comparison
 	for _, oid := range r.Verifier.usedRoleOIDs {
 		// A rule can also read pg_auth_members, or call a function such as has_table_privilege.
 		if role := kept.GetRole(oid); role != nil && slices.Contains(r.catalogReads.oids, wholeCatalog) && kept.LosesMembership(latest, oid) {

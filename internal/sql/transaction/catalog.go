@@ -34,6 +34,8 @@ type catalogReads struct {
 	accesses []plan.ObjectAccess
 	// membershipTests has the arguments of RecordMembershipTest. It is sorted like accesses.
 	membershipTests []plan.ObjectAccess
+	// passedComparison is the last one in which compareRoles has found no lost membership.
+	passedComparison membershipComparison
 	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
 	isEditing bool
 	// cursorReads is nil outside CursorWatcher.WatchReads.
@@ -107,6 +109,7 @@ func (c *catalogReads) truncate(count int) {
 	c.oids = c.oids[:min(count, len(c.oids))]
 	if count == 0 {
 		c.accesses, c.membershipTests = c.accesses[:0], c.membershipTests[:0]
+		c.passedComparison = membershipComparison{}
 	}
 }
 
