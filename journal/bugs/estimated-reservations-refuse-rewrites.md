@@ -11,3 +11,8 @@
 **Cost.** Near the ceiling, a check takes one more request and a measurement. The estimates of other blocks still count against a block that does grow.
 
 **Tests.** `TestEstimatedGrowthRefusesNoRewrite`, and in test/bugs/containment: estimated_reservations_refuse_rewriting_blocks and rewriting_blocks_keep_estimated_reservations.
+
+## Open
+
+The same blocks get `53400` if each row grows by one byte (test/bugs/containment/estimated_reservations_refuse_one_byte_of_growth), because the estimates of the others fill the ceiling.
+No fix was attempted. Home cannot make another block measure its growth, and admitting growth beside estimates could exceed the ceiling.

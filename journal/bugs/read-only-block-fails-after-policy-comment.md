@@ -6,7 +6,7 @@
 
 **Cause.** The comparison covered the whole policy, and a rename rewrites its stored text.
 
-**Fix.** `MayLoseRows` compares the policy's identity, kind, dependencies and `USING` text. Two texts are equal if their tokens differ only by renames of those dependencies (`isSameStoredText`).
+**Fix.** `MayLoseRows` compares the policy's kind, dependencies and `USING` text. Two texts are equal if their tokens differ only by renames of those dependencies (`isSameStoredText`).
 
 **Cost.** None measured.
 
@@ -18,7 +18,9 @@
 
 **Cause.** The rename adds an alias to the stored text. A dropped column counted as a lost privilege.
 
-**Fix.** `isSameStoredText` skips an alias that only keeps the name of a renamed column. `LosesReadPrivilege` skips dropped columns, as it skips dropped objects.
+**Fix.** `isSameStoredText` skips an alias that only keeps the name of a renamed column. A policy that is dropped and created again with the same text is equivalent too.
+
+**Failed attempt.** Skipping dropped columns let a block read a column that was revoked and then dropped.
 
 **Tests.** `TestReadOnlyBlockComparesRolesAndRenames` and test/bugs/roles/read_only_block_fails_after_harmless_ddl.
 
@@ -29,3 +31,10 @@ Three changes still give `40001` (test/bugs/roles/read_only_block_fails_after_eq
 - The rename of an enum's label. The tokens do not show a literal's type.
 - The rename of an overloaded function. Another overload can take over a call from a function's body.
 - A `WITH CHECK` with other dependencies. A policy has one list of them, and an equal `USING` text can denote other objects.
+
+Another tester (a model) found two more (test/bugs/roles/read_only_block_fails_though_access_is_unchanged). They stay for the same reason:
+
+- The rename of a column in a view's `JOIN ... USING`, which restructures the stored text.
+- The loss of an unused membership, once the block has read the catalog. A rule can test memberships through `pg_auth_members` or a privilege function.
+
+The drop of a column that was granted to the role gives `42501` (test/bugs/roles/read_only_block_fails_after_drop_of_granted_column). The latest catalog does not show whether a `REVOKE` preceded the drop, and the block does not record which columns it reads.

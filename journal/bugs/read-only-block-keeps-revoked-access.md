@@ -61,11 +61,24 @@ The previous fix had also made `pg_dump --role` fail with `40001` after a `BYPAS
 
 **Cost.** A block that has used an access rule gets `40001` after the rename of one of its roles, or of the owner of a view or definer function that it has used.
 
-**Not compared.** A policy's test of a third role's membership.
-
 **Tests.** `TestReadOnlyBlockComparesRolesAndRenames`, and read_only_block_ignores_role_change_behind_policy and dump_under_role_fails_after_drop_of_role in test/bugs/roles.
 
+## Dropped columns and repeated tests
+
+**How it showed.** An independent tester (a model) read a revoked column once it was also dropped. After unrelated DDL, each query of a block that had tested 900 memberships took 1.1 s of CPU time.
+
+**Cause.** `LosesReadPrivilege` skipped dropped columns. `compareRoles` repeated every test for each query.
+
+**Fix.** The exemption of dropped columns is deleted. The tests are repeated only if a role may have lost access, and only for a new catalog or after a new test.
+
+**Cost.** The drop of a granted column [gives `42501`](read-only-block-fails-after-policy-comment.md#open). The first query after a role's change still repeats all tests.
+
+**Tests.** `TestReadOnlyBlockComparesRolesAndRenames`, and read_only_block_reads_revoked_column_after_drop and read_only_block_repeats_membership_tests_per_query in test/bugs/roles.
+
 ## Open
+
+A block still gets rows after a `REVOKE` if its policy tests a privilege other than `SELECT`, or a third role's membership (test/bugs/roles/read_only_block_ignores_privilege_that_policy_tests).
+No fix was attempted. It must record and repeat each such test, whose number the rows determine, within a bound on memory.
 
 A block can still name a type after the loss of `USAGE` on its schema (test/bugs/roles/read_only_block_names_type_of_revoked_schema). `pg_type` and `pg_enum` show that type to every role anyway.
 A comparison of the schema of each used type is deleted, because it gave `42501` where only a view or a definer function had named the type. A fix must record which role resolves each name.
