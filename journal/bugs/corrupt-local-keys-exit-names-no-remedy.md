@@ -9,4 +9,7 @@ The tester's data directory was gone, so the path follows from the code: a start
 
 **Fix.** Both scans use `scanLocalKeys`, which names the prefix and wraps `engine.ErrCorrupt`.
 
-**Test.** `TestCorruptLocalKeysAreReportedAsCorruptEngine`.
+A second tester found the same for a corrupt block of tombstones, where `isRemoved` halted the store and answered true. By the code, a split then also cleared its right side; that was not reproduced.
+A start and a split now return the error of `readTombstone`.
+
+**Tests.** `TestCorruptLocalKeysAreReportedAsCorruptEngine` and test/bugs/operations/corrupt_tombstones_name_no_remedy. The split has none.

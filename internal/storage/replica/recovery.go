@@ -59,7 +59,12 @@ func (s *Store) recoverState() error {
 		}
 	}
 	for _, group := range s.log.ListGroups() {
-		if id := group.GetID(); s.isRemoved(id.RangeID, id.ReplicaID) {
+		id := group.GetID()
+		isRemoved, err := s.readTombstone(id.RangeID, id.ReplicaID)
+		if err != nil {
+			return err
+		}
+		if isRemoved {
 			group.Drop()
 		} else if r := s.directory.byID[id.RangeID]; group.GetLastIndex() > 0 && (r == nil || r.id != id.ReplicaID) {
 			// A replica's first state is durable in the engine, or follows from its parent's log, before its log has an index.

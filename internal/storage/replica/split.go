@@ -81,6 +81,10 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 	if err != nil {
 		return err
 	}
+	isRightRemoved, err := s.readTombstone(rightID, left.id)
+	if err != nil {
+		return err
+	}
 	left.descriptor = makeNextDescriptor(left.descriptor)
 	left.descriptor.Span.End = key
 	left.boundsVersion++
@@ -89,7 +93,7 @@ func (s *Store) applySplit(left *replica, decoder *codec.Decoder) error {
 
 	// While this replica lagged, the right side may have moved away from this node, and perhaps back under a new ID.
 	existing := s.directory.byID[rightID]
-	if existing != nil && existing.id != left.id || s.isRemoved(rightID, left.id) {
+	if existing != nil && existing.id != left.id || isRightRemoved {
 		return errors.Join(s.clearSpan(right.descriptor.Span), s.commitChange(left))
 	}
 	writes := append(listStateWrites(&right), listEpochWrites(rightID, left.recoveryEpoch.Load())...)

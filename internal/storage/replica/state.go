@@ -142,14 +142,17 @@ func addWrites(batch *pebble.Batch, writes []localWrite) (err error) {
 	return err
 }
 
-// isRemoved reports whether this node once deleted the replica, or a later one of its range.
-func (s *Store) isRemoved(rangeID kv.RangeID, replicaID kv.ReplicaID) bool {
+// readTombstone reports whether this node once deleted the replica, or a later one of its range.
+func (s *Store) readTombstone(rangeID kv.RangeID, replicaID kv.ReplicaID) (isRemoved bool, err error) {
 	value, err := s.config.Engine.Get(appendLocalKey(nil, tombstoneKind, rangeID))
-	if !s.checkError(err) {
-		return true
-	}
 	decoder := codec.NewDecoder(value)
-	return replicaID < kv.ReplicaID(decoder.ReadUint())
+	return replicaID < kv.ReplicaID(decoder.ReadUint()), err
+}
+
+// isRemoved is readTombstone that halts the store after an error, and then returns true. No deletion may depend on it.
+func (s *Store) isRemoved(rangeID kv.RangeID, replicaID kv.ReplicaID) bool {
+	isRemoved, err := s.readTombstone(rangeID, replicaID)
+	return !s.checkError(err) || isRemoved
 }
 
 // readStates returns the state of every initialized replica in the engine.

@@ -167,13 +167,13 @@ func TestCorruptLogRefusesToStart(t *testing.T) {
 	}
 }
 
-// A start scans the replicas' structures and the records of ingestions. storage.Run adds the remedy only to engine.ErrCorrupt.
+// A start reads the replicas' structures, the records of ingestions and the tombstones. storage.Run adds the remedy only to engine.ErrCorrupt.
 func TestCorruptLocalKeysAreReportedAsCorruptEngine(t *testing.T) {
-	for _, prefix := range []string{"ad", "ai"} {
+	for prefix, suffix := range map[string]string{"ad": "\xff", "ai": "\xff", "at": "\x00\x00\x00\x00\x00\x00\x00\x01"} {
 		t.Run(prefix, func(t *testing.T) {
 			damaged, value := newQuiescentCluster(t, 3, 1).nodes[2], []byte("0123456789abcdef")
 			require.NoError(t, damaged.engine.Flush())
-			require.NoError(t, damaged.engine.SetDurably([]byte(prefix+"\xff"), value))
+			require.NoError(t, damaged.engine.SetDurably([]byte(prefix+suffix), value))
 			damaged.crash()
 			damaged.openEngine()
 			levels, err := damaged.engine.DB.SSTables()
