@@ -41,3 +41,8 @@ Of 25,620 random statements, most with triggers, two of the latter kind gave Pos
 Grouping by foreign key also orders the next level differently from PostgreSQL, which can give a needless `23503`, also before this fix
 (the expected failure test/bugs/sql/grouped_cascade_reorders_no_action_check). Running each level key by key would match PostgreSQL, at the cost that the attempts above measured.
 Checking every rewritten row again, as PostgreSQL does, would expose more statements to that order.
+
+The narrower postponement and split leave two cases in test/bugs/sql, which pass on 063643c6. No further fix was tried.
+
+- noop_trigger_makes_check_of_rewritten_row_fail is a regression from `hasCalledTrigger`, which cannot tell a trigger's write from an action's. The rule stays, because without it a statement succeeds and loses its row. A fix must record the rows that actions rewrite.
+- insert_between_bulk_deletes_runs_key_by_key_and_exhausts_budget: `changesRequiredKeys` compares only primary keys, and splits the level for any other key. A fix must decode that key from each child.
