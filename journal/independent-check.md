@@ -290,3 +290,24 @@ for a node that cannot send or receive, 1.38 and 1.29 s for a killed or paused q
 | The token bucket's tests | Stricter on retries. They no longer require that a repeated runaway causes only one long refusal. |
 | `TestPlans` | The same plans. After its `VACUUM`, it no longer counts round trips over unresolved intents. |
 | `TestDrainingAQueueInOneTransactionIsLinear` | It tolerates half the quadratic term relative to a job's price, but that price has risen. Not run against quadratic code. |
+
+## Earlier checks on one machine
+
+The checker of an independent tester (a model), which is not in the repository, ran on five storage and three query nodes with ranges of 256 KiB. Each run
+took 4 minutes, beside other tests. Neither lost a commit or gave a wrong answer, and each fleet restore matched.
+
+| Faults | Operations | Result |
+| --- | --- | --- |
+| Overlapping ones from two injectors, with 1 ms of delay, at `b39b07c` | 528,846 | Passed. The backup lagged by more than 10 s during faults. |
+| None, at `fa731f8` | 357,062 | Passed. One database stalled twice for about 3 s. |
+
+### Reproductions of reported bugs
+
+The 181 scripts that testers wrote against `b8828e1` ran at `fa731f8` in their original form, beside other tests. [test/bugs](../test/bugs) has their current form, and those of later finds.
+
+| Scripts | Runs | Result |
+| --- | --- | --- |
+| 60 for losses and security | 3 | All passed twice. In one run `bulk_updates_exceed_backup_lag` lacked 11 s of commits. That commit predates [the present rule](../docs/backup.md#lag) for the lag. |
+| 45 for wrong answers | 3 | All passed |
+| 76 for crashes, hangs and other promises | 1 | 73 passed. `large_rows_delay_neighbor` is a known issue. `loop_undercharged`, which compares charges with CPU time, measured a ratio of 2.2 to 2.3 against its limit of 2. The third has the [replaced alert](bugs/isolated-database-has-no-alert.md) built in. |
+| 158 without their trigger (`--control`); not the SQL files and the three slow ones | 1 | All passed |

@@ -108,12 +108,18 @@ Cases are in test/bugs.
 
 - Under memory pressure, 6 of 3,900 HTTP batches got `57014` for a client that was still connected, against 0 of 2,700 before the change of their memory accounting. The peak rose from 280 to 430 MiB of 512.
 - A deferred trigger that writes 100 kB got `54000` when other blocks' reservations filled the storage ceiling. Blocks that stayed open there across a finalization got `40001`.
-- A lateral claim gets `0A000` for implied filters such as `priority > 4.5` under `> 5`, which it accepted before the comparison of constants. `CALL` with a single `OUT record` gives `42601`.
+- A lateral claim gets `0A000` for implied filters such as `priority > 4.5` under `> 5`, which it accepted before the comparison of constants.
 - In a split database, an insert of 3,999 text keys got `55P03` behind a duplicate.
 - `node list` briefly showed no replica for a killed node that had 9, so `node drain` might end early. It did not in two tries.
 - `corrupt_replica_count` is 0 for about a second while the node reopens its store.
-- Directly after `upgrade finalize`, one `REVOKE` did not wait for its upload. With leader changes, one image journal got no new part for 10 minutes.
+- With leader changes, one image journal got no new part for 10 minutes.
 - 10 of 1,260 generated transactions with deferred triggers succeed where PostgreSQL gives `23P01`. No overlap remained.
 - A routine's query of `pg_stat_activity` after its `COMMIT` makes `CREATE TABLE` wait. Another session's `REFRESH MATERIALIZED VIEW` gives `55006` to a cursor over an SQL function.
 - After `REVOKE` and `DROP TABLE`, an open `READ ONLY` block keeps its access.
 - `COMMIT; SET TRANSACTION READ WRITE` in a routine gives `25001` under a read-only default. `SET LOCAL` outside a block sends no warning. `WHEN OTHERS` catches `RAISE query_canceled`.
+- With many large open blocks at the storage ceiling, a `DELETE` of a block's own row can get `53400`, also on 063643c6.
+- A loop can get an error for a row that it never fetches, where PostgreSQL reads the order from an index: with `GROUP BY` and `ORDER BY` of one expression, or a sort key that a join equates to an indexed column. 95753049 did not.
+- Of 84,000 random statements with foreign keys, 8 succeed where PostgreSQL and 95753049 give `23503`. They were not minimized. Some cascades fire triggers in another order than PostgreSQL.
+- After `range recover --skip-restore`, a second recovery reports names as lost that were deleted since.
+- Under CPU overload, four blocks that had not idled got `40001` during planned transfers. With storage down, an advisory lock call took 3.3 s under a `statement_timeout` of 300 ms.
+- `ALTER DATABASE ... SET` does not wait for its upload, and `check-indexes` beside a restore gets 503.

@@ -52,3 +52,13 @@ It now waits for that count to reach zero. Its bound on the rows that a point re
 
 `TestDroppedHistoryRejectsOldSnapshots` looped without end in the third of three repetitions on busy cores. It waits for history in epoch 0, and the version clock leaves that 134 s after the start of the process.
 It now uses the slow clock. Its statements and assertions are unchanged.
+
+## Cases that failed on a slower machine
+
+| Case in test/bugs | Cause | Change |
+| --- | --- | --- |
+| clients/pipeline_restart_skips_sequence_values | It allowed one leader change, and [a new cluster had more](bugs/new-cluster-changes-leaders.md). | It runs without leader changes, and allows no gap. |
+| operations/corrupt_last_copy_stalls_neighbors | The node [awaited peers that it did not have](bugs/corrupt-last-copy-stalls-compactions.md). | Fixed. A deterministic Go test replaces the case in CI, because its verdict is a latency. |
+| operations/recover_exits_with_0_after_losing_database and four others | After a setup of over 10 s, the daily scrub had ended before the corruption. | They start a new pass. |
+
+Neither 12 jobs on 6 cores nor a filesystem that froze for 0.1 to 0.5 s every few seconds reproduced a failure, in one run each of all 732 cases.

@@ -82,3 +82,6 @@ No fix was attempted. It must record and repeat each such test, whose number the
 
 A block can still name a type after the loss of `USAGE` on its schema (test/bugs/roles/read_only_block_names_type_of_revoked_schema). `pg_type` and `pg_enum` show that type to every role anyway.
 A comparison of the schema of each used type is deleted, because it gave `42501` where only a view or a definer function had named the type. A fix must record which role resolves each name.
+
+A block still gets rows after a new policy whose text reuses the name of a renamed enum label or column (test/bugs/roles/read_only_block_ignores_policy_with_reused_name). An independent tester (a model) found it, also on 063643c6.
+`isSameStoredText` compares names, and accepts the old or the new one for each token. 95753049 refused both variants, and also every harmless rename. No fix was attempted: it must compare the objects that the texts resolve to.
