@@ -3,6 +3,10 @@ import base64
 import glob
 import os
 import pathlib
+import re
+
+# The key space, a hash, the database's name, and the start of its inverted incarnation.
+INTENT_KEY_PATTERN = re.compile(rb"i\0\0\0.{5}[a-z0-9_-]+\0\xff", re.DOTALL)
 
 
 def create_notes(cluster, name, row_count=1000):
@@ -21,12 +25,13 @@ def reset_scrub_progress(node):
 
 
 def corrupt_row(node, body):
-    match_count = 0
-    for path in glob.glob(os.path.join(node["data_dir"], "**", "*.sst"), recursive=True):
-        with open(path, "r+b") as table_file:
-            if (offset := table_file.read().find(body[500:520].encode())) >= 0:
-                match_count += os.pwrite(table_file.fileno(), bytes([ord(body[500]) ^ 1]), offset)
-    assert match_count > 0
+    """Flips one bit of body in each table that has it. It spares the obsolete intent of a stored row, because that block is metadata."""
+    pattern = body[500:520].encode()
+    tables = {path: content for path in pathlib.Path(node["data_dir"]).rglob("*.sst") if pattern in (content := path.read_bytes())}
+    assert tables, "no table holds the row"
+    for path in [path for path, content in tables.items() if not INTENT_KEY_PATTERN.search(content[:1000])] or tables:
+        with path.open("r+b") as table_file:
+            os.pwrite(table_file.fileno(), bytes([pattern[0] ^ 1]), tables[path].find(pattern))
 
 
 def corrupt_large_row(node, body):
