@@ -62,3 +62,12 @@ It now uses the slow clock. Its statements and assertions are unchanged.
 | operations/recover_exits_with_0_after_losing_database and four others | After a setup of over 10 s, the daily scrub had ended before the corruption. | They start a new pass. |
 
 Neither 12 jobs on 6 cores nor a filesystem that froze for 0.1 to 0.5 s every few seconds reproduced a failure, in one run each of all 732 cases.
+
+In later repetitions on the freezing filesystem, recover_exits_with_0_after_losing_database failed in 3 of 136 runs. A flush had stored the load's intents, and `corrupt_row` flipped a bit in that obsolete copy too.
+All four further runs with such a copy failed. A corrupt block of intents is metadata, for which a recovery [has no source](bugs/recovery-gives-up-corrupt-databases.md), even if they are resolved.
+The case is about a block of rows, so the helper now spares that copy. No assertion changed.
+
+## A hook that held the only slot
+
+`TestSchemaChangeWaitsForLongPipeline` hung once on two busy cores. Its hook awaited another session while it held a processor slot, and that session waited for the slot at the end of its time slice.
+A call to storage gives up the slot, so the hooks of `scriptedTxn` now do too. No assertion changed.

@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/pgwire"
@@ -45,7 +46,9 @@ func (c *scriptedCluster) addResults(method string, results ...error) {
 	}
 }
 
-func (c *scriptedCluster) runHook(ctx context.Context, method string) error {
+// runHook pauses the meter, as a call to storage does. A hook may await another session, which needs the only slot of a small node.
+func (t scriptedTxn) runHook(ctx context.Context, method string) error {
+	c := t.cluster
 	c.mutex.Lock()
 	hooks := c.hooks[method]
 	c.hooks[method] = hooks[min(1, len(hooks)):]
@@ -53,6 +56,8 @@ func (c *scriptedCluster) runHook(ctx context.Context, method string) error {
 	if len(hooks) == 0 {
 		return nil
 	}
+	t.meter.Pause()
+	defer t.meter.Resume()
 	return hooks[0](ctx)
 }
 
@@ -67,44 +72,45 @@ type scriptedDatabase struct {
 }
 
 func (d scriptedDatabase) Begin(options kv.TxnOptions) kv.Txn {
-	return scriptedTxn{d.Database.Begin(options), d.cluster}
+	return scriptedTxn{d.Database.Begin(options), d.cluster, options.Meter}
 }
 
 type scriptedTxn struct {
 	kv.Txn
 	cluster *scriptedCluster
+	meter   *admission.Meter
 }
 
 func (t scriptedTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadOptions) ([]kv.Result, error) {
-	if err := t.cluster.runHook(ctx, "Read"); err != nil {
+	if err := t.runHook(ctx, "Read"); err != nil {
 		return nil, err
 	}
 	return t.Txn.Read(ctx, reads, options)
 }
 
 func (t scriptedTxn) RestartStatement(ctx context.Context) error {
-	if err := t.cluster.runHook(ctx, "RestartStatement"); err != nil {
+	if err := t.runHook(ctx, "RestartStatement"); err != nil {
 		return err
 	}
 	return t.Txn.RestartStatement(ctx)
 }
 
 func (t scriptedTxn) LockSpans(ctx context.Context, spans []keys.Span, mode kv.SpanLockMode, isNoWait bool) error {
-	if err := t.cluster.runHook(ctx, "LockSpans"); err != nil {
+	if err := t.runHook(ctx, "LockSpans"); err != nil {
 		return err
 	}
 	return t.Txn.LockSpans(ctx, spans, mode, isNoWait)
 }
 
 func (t scriptedTxn) FindMigration(ctx context.Context, spans []keys.Span, shouldWait bool) (bool, error) {
-	if err := t.cluster.runHook(ctx, "FindMigration"); err != nil {
+	if err := t.runHook(ctx, "FindMigration"); err != nil {
 		return false, err
 	}
 	return t.Txn.FindMigration(ctx, spans, shouldWait)
 }
 
 func (t scriptedTxn) Commit(ctx context.Context) (kv.Version, error) {
-	if err := t.cluster.runHook(ctx, "Commit"); err != nil {
+	if err := t.runHook(ctx, "Commit"); err != nil {
 		return 0, err
 	}
 	return t.Txn.Commit(ctx)
@@ -114,7 +120,7 @@ func (t scriptedTxn) Commit(ctx context.Context) (kv.Version, error) {
 func (t scriptedTxn) Check(ctx context.Context) error {
 	err := t.Txn.Check(ctx)
 	if err != nil {
-		_ = t.cluster.runHook(ctx, "Check")
+		_ = t.runHook(ctx, "Check")
 	}
 	return err
 }
@@ -122,7 +128,7 @@ func (t scriptedTxn) Check(ctx context.Context) error {
 // CommitPatch calls its hook after the commit.
 func (t scriptedTxn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue bool) (kv.PatchResult, error) {
 	result, err := t.Txn.CommitPatch(ctx, key, patch, returnsValue)
-	_ = t.cluster.runHook(ctx, "CommitPatch")
+	_ = t.runHook(ctx, "CommitPatch")
 	return result, err
 }
 
