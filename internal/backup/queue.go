@@ -266,6 +266,12 @@ func (q *jobQueue) pause() {
 	}
 }
 
+func (q *jobQueue) hasQueuedJobs(source lane) bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.lanes[source].Len() > 0
+}
+
 // takeJob waits for a job and returns a copy. It reports false once the queue is closed.
 func (q *jobQueue) takeJob(source lane) (job, bool) {
 	q.mutex.Lock()

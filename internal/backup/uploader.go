@@ -458,26 +458,30 @@ func (u *Uploader) checkStoreOfBatch(ctx context.Context, batch []exportedJob) e
 	return nil
 }
 
+// collectBatch keeps a batch of small exports open while more are queued, even for an urgent job. An object costs several requests
+// in series, so smaller objects would lower the throughput just when the backlog grows.
 func (u *Uploader) collectBatch(ctx context.Context, writer int) (batch []exportedJob) {
 	var deadline, idleTimeout <-chan time.Time
-	for size := 0; size < maxBatchSize; idleTimeout = time.After(min(maxBatchIdleTime, u.interval)) {
+	expectsMore := func() bool { return writer == smallWriter && len(batch) > 0 && u.queue.hasQueuedJobs(changeLane) }
+	for size, isUrgent := 0, false; size < maxBatchSize; idleTimeout = time.After(min(maxBatchIdleTime, u.interval)) {
 		select {
 		case exported := <-u.exported[writer]:
-			batch = append(batch, exported)
-			if exported.isUrgent {
-				return u.appendWaitingJobs(batch, writer)
-			} else if deadline == nil {
+			batch, isUrgent = append(batch, exported), isUrgent || exported.isUrgent
+			if deadline == nil {
 				deadline = time.After(maxBatchDelay)
 			}
 			size += exported.export.measureSharedSize()
 		case <-u.queue.flushRequests[writer]:
-			return batch
+			isUrgent = true
 		case <-idleTimeout:
-			return batch
+			isUrgent = true
 		case <-deadline:
 			return batch
 		case <-ctx.Done():
 			return nil
+		}
+		if isUrgent && !expectsMore() {
+			return u.appendWaitingJobs(batch, writer)
 		}
 	}
 	return batch
