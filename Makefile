@@ -47,12 +47,12 @@ test-bugs: build build-releases
 	test/bugs/run.py $(ARGS)
 
 # The upgrade cases are skipped in a checkout without the commits of RELEASES.
-RELEASES = 540daa6 b8828e1 808e25a9 063643c6
+RELEASES = 540daa6 b8828e1 808e25a9 063643c6 83917fea
 build-releases:
 	for release in $(RELEASES); do if git cat-file -e $$release; then $(MAKE) bin/baltradb-$$release || exit; fi; done
 
 # Upgrades a cluster of PREVIOUS_COMMIT, the last at the previous cluster version, under load. It is skipped in a checkout without that commit.
-PREVIOUS_COMMIT = 063643c6
+PREVIOUS_COMMIT = 83917fea
 test-upgrade:
 	if git cat-file -e $(PREVIOUS_COMMIT); then $(MAKE) bin/baltradb-$(PREVIOUS_COMMIT) && \
 		go test -timeout 30m ./test/verify -run 'RollingUpgrade|MixedBinaries' -previous-binary $(CURDIR)/bin/baltradb-$(PREVIOUS_COMMIT); fi

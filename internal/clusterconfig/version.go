@@ -47,7 +47,7 @@ const (
 	// LockRequestAgeVersion adds message.LockOwner.TimeSinceRequest.
 	LockRequestAgeVersion Version = 6
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
-	LatestVersion Version = 6
+	LatestVersion Version = 7
 )
 
 // Release names the binary. The Makefile sets it.

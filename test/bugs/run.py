@@ -20,7 +20,8 @@ LOG_TAIL_LINE_COUNT = 30
 RELEASED_BINARIES = {
     variable: os.path.abspath(os.environ.get(variable, f"bin/baltradb-{commit}"))
     for variable, commit in (
-        ("BALTRADB_PREVIOUS", "540daa6"), ("BALTRADB_RELEASED", "b8828e1"), ("BALTRADB_FORMAT_3", "808e25a9"), ("BALTRADB_VERSION_5", "063643c6"))}
+        ("BALTRADB_PREVIOUS", "540daa6"), ("BALTRADB_RELEASED", "b8828e1"), ("BALTRADB_FORMAT_3", "808e25a9"), ("BALTRADB_VERSION_5", "063643c6"),
+        ("BALTRADB_VERSION_6", "83917fea"))}
 
 
 def read_case_names(file_name: str, marker: str = "") -> set[str]:

@@ -18,7 +18,7 @@ import (
 )
 
 var writesArchive = flag.Bool("write-archive", false,
-	"write testdata/data-directories/format-N.zip for the current storage format, before the test opens every archive")
+	"write the archives of the current cluster version in testdata/data-directories, before the tests open every archive")
 
 const (
 	archiveDirectory       = "testdata/data-directories"
@@ -76,8 +76,15 @@ func writeArchive(t *testing.T, path string) {
 	harness.Execute(t, connection, "UPDATE orders SET status = 'paid' WHERE id <= 10; DELETE FROM orders WHERE id > 90")
 	cluster.Kill()
 
+	archiveDirectories(t, path, node.DataDirectory)
+}
+
+// archiveDirectories moves directories into a new archive at path.
+func archiveDirectories(t *testing.T, path string, directories ...string) {
 	content := t.TempDir()
-	require.NoError(t, os.Rename(node.DataDirectory, filepath.Join(content, node.Name)))
+	for _, directory := range directories {
+		require.NoError(t, os.Rename(directory, filepath.Join(content, filepath.Base(directory))))
+	}
 	file, err := os.Create(path)
 	require.NoError(t, err)
 	archive := zip.NewWriter(file)
