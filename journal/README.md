@@ -113,6 +113,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [PL/pgSQL: an own parser, and closures over a frame](plpgsql.md)
 - [Value representation](value-representation.md)
 - [Collations and time zone rules](collations-and-time-zones.md)
+- [Importing PostgreSQL databases](import.md)
 - [Regular expressions](regular-expressions.md)
 - [Full-text search and extension types](full-text-search.md)
 - [Aggregates on several goroutines](parallel-aggregation.md)

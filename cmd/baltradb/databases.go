@@ -19,6 +19,7 @@ type databaseCommands struct {
 	Statements listStatementsCommand  `cmd:"" help:"List a database's most expensive recent statements."`
 	Isolate    isolateDatabaseCommand `cmd:"" help:"Give a database ranges of its own."`
 	Check      checkIndexesCommand    `cmd:"" help:"Compare a database's indexes with their tables."`
+	Import     importCommand          `cmd:"" help:"Copy PostgreSQL databases into new databases."`
 
 	Snapshot snapshotCommands       `cmd:"" help:"Create, list and delete snapshots."`
 	Restore  restoreDatabaseCommand `cmd:"" help:"Restore a database to a snapshot or a time. The replaced state becomes a snapshot."`

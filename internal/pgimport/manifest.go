@@ -1,0 +1,106 @@
+package pgimport
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/url"
+	"regexp"
+	"strings"
+
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"github.com/baltra/baltradb/internal/tenant"
+)
+
+const maxManifestSize = 1 << 30
+
+// A Job copies one PostgreSQL database into a new database.
+type Job struct {
+	Name   string
+	source *url.URL
+}
+
+// NewJob validates the target's name and the source's connection URI. No error contains sourceURI, which can hold a password.
+func NewJob(name, sourceURI string) (Job, error) {
+	if !tenant.IsValidName(name) {
+		return Job{}, errors.New("the database name does not match [a-z0-9_][a-z0-9_-]{0,62}")
+	}
+	source, err := url.Parse(sourceURI)
+	if err != nil || strings.Contains(sourceURI, "#") || !strings.HasPrefix(sourceURI, "postgres://") && !strings.HasPrefix(sourceURI, "postgresql://") {
+		return Job{}, fmt.Errorf("the source of %s is not a URI of the form postgres://USER:PASSWORD@HOST:PORT/DATABASE; percent-encode special characters", name)
+	}
+	return Job{Name: name, source: source}, nil
+}
+
+// splitSource returns the source's URI without its password, and the password.
+func (j Job) splitSource() (uri, password string) {
+	source, query := *j.source, j.source.Query()
+	password, _ = source.User.Password()
+	password = cmp.Or(query.Get("password"), password)
+	if source.User != nil {
+		source.User = url.User(source.User.Username())
+	}
+	query.Del("password")
+	// libpq does not decode a plus sign as a space.
+	source.RawQuery = strings.ReplaceAll(query.Encode(), "+", "%20")
+	return source.String(), password
+}
+
+// getSourceAddress identifies the source independently of credentials and TLS options.
+func (j Job) getSourceAddress() string {
+	address, query := url.URL{Scheme: "postgres", Host: j.source.Host, Path: j.source.Path}, url.Values{}
+	for _, key := range []string{"host", "port", "dbname", "service"} {
+		if value := j.source.Query().Get(key); value != "" {
+			query.Set(key, value)
+		}
+	}
+	if address.Path == "" {
+		address.User = url.User(j.source.User.Username()) // The user name is the default database name.
+	}
+	address.RawQuery = query.Encode()
+	return address.String()
+}
+
+var (
+	lineEndPattern       = regexp.MustCompile(`\r\n?|\n`)
+	manifestEntryPattern = regexp.MustCompile(`^"?([^\s,;"]+)"?[\s,;]+"?([^\s"]+)"?$`)
+)
+
+// ReadManifest parses lines of a name and a source URI, separated by white space, a comma or a semicolon. It skips empty
+// lines, comments, and a header row whose first column is "name".
+func ReadManifest(reader io.Reader) ([]Job, error) {
+	decoder := unicode.BOMOverride(unicode.UTF8.NewDecoder())
+	content, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, decoder), maxManifestSize+1))
+	if err != nil {
+		return nil, err
+	} else if len(content) > maxManifestSize {
+		return nil, fmt.Errorf("the manifest exceeds %d bytes", maxManifestSize)
+	}
+	var jobs []Job
+	lineNumbers := map[string]int{}
+	for lineIndex, line := range lineEndPattern.Split(string(content), -1) {
+		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+			continue
+		}
+		fields := manifestEntryPattern.FindStringSubmatch(line)
+		if fields == nil {
+			return nil, fmt.Errorf("line %d: expected a database name and a source URI", lineIndex+1)
+		} else if len(jobs) == 0 && strings.EqualFold(fields[1], "name") && !strings.Contains(fields[2], ":") {
+			continue
+		}
+		job, err := NewJob(fields[1], fields[2])
+		if err != nil {
+			return nil, fmt.Errorf("line %d: %w", lineIndex+1, err)
+		} else if lineNumber := lineNumbers[job.Name]; lineNumber != 0 {
+			return nil, fmt.Errorf("line %d: the name %s is also on line %d", lineIndex+1, job.Name, lineNumber)
+		}
+		jobs, lineNumbers[job.Name] = append(jobs, job), lineIndex+1
+	}
+	if len(jobs) == 0 {
+		return nil, errors.New("the manifest lists no database")
+	}
+	return jobs, nil
+}

@@ -1,0 +1,71 @@
+package pgimport
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+)
+
+func TestManifestSpellingsGiveTheSameJobs(t *testing.T) {
+	const clean = "a postgres://u:p@h/a\nb postgres://h1,h2/b\n"
+	expected, err := ReadManifest(strings.NewReader(clean))
+	require.NoError(t, err)
+	require.Len(t, expected, 2)
+	utf16, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(clean)
+	require.NoError(t, err)
+	for _, content := range []string{
+		"\ufeffName,URL\r\na,postgres://u:p@h/a\r\n\"b\",\"postgres://h1,h2/b\"\r\n",
+		"# comment\r\r  a;postgres://u:p@h/a \rb\tpostgres://h1,h2/b",
+		utf16,
+	} {
+		actual, err := ReadManifest(strings.NewReader(content))
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestManifestErrorsNameTheLineAndHideThePassword(t *testing.T) {
+	for content, expected := range map[string]string{
+		"\n":                                 "lists no database",
+		"postgres://u:secret@h/a":            "line 1: expected a database name",
+		"postgres://u:secret@h/a a":          "line 1: the database name does not match",
+		"\na postgres://u:secret%@h/a":       "line 2: the source of a is not a URI",
+		"a postgres://u:1#secret@h/a":        "percent-encode",
+		"a postgres://h/a\na postgres://h/b": "line 2: the name a is also on line 1",
+	} {
+		_, err := ReadManifest(strings.NewReader(content))
+		require.ErrorContains(t, err, expected)
+		require.NotContains(t, err.Error(), "secret")
+	}
+}
+
+func TestSourcePasswordIsSeparated(t *testing.T) {
+	for _, sourceURI := range []string{"postgres://u:a%40b@h/d?options=-c%20x", "postgres://u@h/d?password=a%40b&options=-c%20x"} {
+		job, err := NewJob("a", sourceURI)
+		require.NoError(t, err)
+		uri, password := job.splitSource()
+		require.Equal(t, []string{"postgres://u@h/d?options=-c%20x", "a@b", "postgres://h/d"}, []string{uri, password, job.getSourceAddress()})
+	}
+}
+
+func TestStateFileDropsOnlyATruncatedRecord(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "state")
+	require.NoError(t, os.WriteFile(path, []byte(`{"name":"a","state":"loading"}`+"\n"+`{"name":"a","sta`), 0o600))
+	for _, expected := range []State{StateLoading, StateVerified} {
+		state, err := OpenStateFile(path)
+		require.NoError(t, err)
+		require.Equal(t, expected, state.getRecord("a").State)
+		_, err = OpenStateFile(path)
+		require.ErrorContains(t, err, "another import has locked it")
+		require.NoError(t, state.saveState(&Record{Name: "a"}, StateVerified))
+		require.NoError(t, state.Close())
+	}
+
+	require.NoError(t, os.WriteFile(path, []byte("a postgres://h/a"), 0o600))
+	_, err := OpenStateFile(path)
+	require.ErrorContains(t, err, "line 1 is not a record")
+}
