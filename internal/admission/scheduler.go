@@ -15,11 +15,16 @@ const (
 	TimeSlice = 200 * time.Microsecond
 	// stallTimeout is how long every slot may be held by work that cannot be interrupted, before one more is lent.
 	stallTimeout = 3 * time.Millisecond
+	// maxSlotLag is the slot time for which a tenant that uses less than an equal share precedes the tenants with a backlog.
+	maxSlotLag = 25 * time.Millisecond
+	// A stream of arriving tenants always has the least service, so a tenant goes first once it has waited overdueFactor times as
+	// long as it would with an equal share.
+	overdueFactor = 2
 )
 
 // Scheduler shares a node's processors between tenants. Go's scheduler has no priorities, so work that outlasts its
 // first time slice runs through fewer slots than processors, least-served tenant first. Short requests never queue,
-// and always find a free processor.
+// and always find a free processor. See journal/slot-starvation.md.
 type Scheduler struct {
 	clock             clock.Clock
 	getProcessorCount func() int
@@ -33,14 +38,15 @@ type Scheduler struct {
 	mutex sync.Mutex
 	// slotCount does not include a loan.
 	slotCount, freeSlotCount int
-	// waiting holds the shares with waiters. It is empty whenever freeSlotCount > 0.
+	// waiting holds the shares with waiters, in order of their arrival or last grant. It is empty whenever freeSlotCount > 0.
 	waiting []*Share
-	// virtualTime is the service of the share that was last given a slot. An idle tenant earns no credit below it.
+	// virtualTime is the service of a tenant that always wants a slot. It follows the least-served waiter, and the clock while a
+	// slot is free, so it never outruns a backlog. An arriving tenant has at least virtualTime - maxSlotLag.
 	virtualTime time.Duration
-	// stagnantGrantCount is the number of grants since virtualTime last advanced.
-	stagnantGrantCount int
-	// grantedAt is when a slot was last given.
-	grantedAt time.Duration
+	// servedTime is the slot time of all tenants. Waits are measured in it, so a pause of the process makes none overdue.
+	servedTime time.Duration
+	// grantedAt is when a slot was last given, and freedAt when one last became free.
+	grantedAt, freedAt time.Duration
 	// hasLoan is set while there is one extra slot, which was lent at lentAt.
 	hasLoan bool
 	lentAt  time.Duration
@@ -50,8 +56,11 @@ type Scheduler struct {
 
 // Share is one tenant's position in a Scheduler. The zero value is ready for use.
 type Share struct {
-	service time.Duration
-	waiters []func()
+	// lastSlotTime is how long the tenant has last kept a slot, up to maxSlotTime. It predicts the next time.
+	service, lastSlotTime time.Duration
+	// queuedAt is Scheduler.servedTime when the tenant has entered Scheduler.waiting.
+	queuedAt time.Duration
+	waiters  []func()
 	// slotCount is the number of slots that the tenant holds, and grantedAt is when it was last given one.
 	slotCount int
 	grantedAt time.Duration
@@ -152,7 +161,9 @@ func (s *Scheduler) acquire(share *Share, grant func()) {
 	s.mutex.Lock()
 	if s.freeSlotCount > 0 {
 		s.freeSlotCount--
-		share.service = max(share.service, s.virtualTime)
+		s.virtualTime += s.clock.Now() - max(s.grantedAt, s.freedAt)
+		share.service = max(share.service, s.virtualTime-maxSlotLag)
+		s.virtualTime = max(s.virtualTime, share.service)
 		s.recordGrantLocked(share)
 		s.mutex.Unlock()
 		grant()
@@ -165,8 +176,8 @@ func (s *Scheduler) acquire(share *Share, grant func()) {
 
 func (s *Scheduler) enqueueLocked(share *Share, grant func()) {
 	if len(share.waiters) == 0 {
-		share.service = max(share.service, s.virtualTime)
-		s.waiting = append(s.waiting, share)
+		share.service = max(share.service, s.virtualTime-maxSlotLag)
+		s.waiting, share.queuedAt = append(s.waiting, share), s.servedTime
 		s.publishQueueLocked(share, true)
 	}
 	share.waiters = append(share.waiters, grant)
@@ -186,7 +197,8 @@ func (s *Scheduler) transferSlot(share *Share, elapsed time.Duration, regrant fu
 	totalSlotTime.Add(int64(elapsed))
 	s.resize()
 	s.mutex.Lock()
-	share.service += elapsed
+	share.service, share.lastSlotTime = share.service+elapsed, min(elapsed, maxSlotTime)
+	s.servedTime += elapsed
 	if len(s.waiting) > 0 {
 		hasSlotQueue.Store(true)
 	}
@@ -233,17 +245,12 @@ func (s *Scheduler) lendSlotIfStalled() {
 	s.grantNextAndUnlock()
 }
 
-// grantNextAndUnlock gives an unused slot to the least-served waiter, or else frees it or repays the loan with it.
+// grantNextAndUnlock gives an unused slot to a waiter, or else frees it or repays the loan with it.
 func (s *Scheduler) grantNextAndUnlock() {
-	nextIndex := -1
-	for index, candidate := range s.waiting {
-		if (!s.hasLoan || candidate.slotCount == 0) && (nextIndex < 0 || candidate.service < s.waiting[nextIndex].service) {
-			nextIndex = index
-		}
-	}
+	nextIndex := s.selectWaiterLocked()
 	if nextIndex < 0 {
 		if !s.hasLoan {
-			s.freeSlotCount++
+			s.freeSlotCount, s.freedAt = s.freeSlotCount+1, s.clock.Now()
 		}
 		s.hasLoan = false
 		s.mutex.Unlock()
@@ -251,9 +258,10 @@ func (s *Scheduler) grantNextAndUnlock() {
 	}
 	next := s.waiting[nextIndex]
 	grant := next.waiters[0]
-	next.waiters = slices.Delete(next.waiters, 0, 1)
-	if len(next.waiters) == 0 {
-		s.waiting = slices.Delete(s.waiting, nextIndex, nextIndex+1)
+	next.waiters, s.waiting = slices.Delete(next.waiters, 0, 1), slices.Delete(s.waiting, nextIndex, nextIndex+1)
+	if len(next.waiters) > 0 {
+		s.waiting, next.queuedAt = append(s.waiting, next), s.servedTime
+	} else {
 		s.publishQueueLocked(next, false)
 	}
 	s.recordGrantLocked(next)
@@ -261,15 +269,26 @@ func (s *Scheduler) grantNextAndUnlock() {
 	grant()
 }
 
-func (s *Scheduler) recordGrantLocked(share *Share) {
-	s.stagnantGrantCount++
-	if share.service > s.virtualTime {
-		s.stagnantGrantCount = 0
-	} else if s.stagnantGrantCount > len(s.waiting) && len(s.waiting) > 0 {
-		// Arriving tenants start at virtualTime, so a stream of them would starve all that have had a slice.
-		s.virtualTime, s.stagnantGrantCount = s.virtualTime+TimeSlice, 0
+// selectWaiterLocked returns the index in waiting of the share that gets the next slot, or -1.
+func (s *Scheduler) selectWaiterLocked() int {
+	leastServedIndex, overdueSliceCount := -1, overdueFactor*(len(s.waiting)-1)
+	for index, candidate := range s.waiting {
+		switch {
+		case s.hasLoan && candidate.slotCount > 0:
+		case overdueSliceCount > 0 && int((s.servedTime-candidate.queuedAt)/max(candidate.lastSlotTime, TimeSlice)) >= overdueSliceCount:
+			return index
+		case leastServedIndex < 0 || candidate.service < s.waiting[leastServedIndex].service:
+			leastServedIndex = index
+		}
 	}
-	s.virtualTime, s.grantedAt = max(s.virtualTime, share.service), s.clock.Now()
+	if leastServedIndex >= 0 {
+		s.virtualTime = max(s.virtualTime, s.waiting[leastServedIndex].service)
+	}
+	return leastServedIndex
+}
+
+func (s *Scheduler) recordGrantLocked(share *Share) {
+	s.grantedAt = s.clock.Now()
 	share.slotCount++
 	share.grantedAt = s.grantedAt
 	share.credit.setEmpty(tenantCreditLimit, s.grantedAt)
