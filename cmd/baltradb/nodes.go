@@ -26,12 +26,11 @@ import (
 )
 
 type storageCommand struct {
-	DataDir       string        `required:"" type:"path" placeholder:"DIR" help:"Directory of this node's data."`
-	Listen        string        `required:"" placeholder:"ADDR" help:"TCP and UDP address for other nodes."`
-	Advertise     string        `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen, with the address that routes to --join in place of a wildcard."`
-	MetricsListen string        `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
-	ReadLease     time.Duration `help:"Lets one leadership confirmation cover the reads of this long, up to 500ms. Reads may then be stale if a clock stops. Set it on every storage node."`
-	AcceptOldDisk bool          `help:"For one start: serves from a copied data directory without waiting for its peers. A copy that is known to be old only offers its replicas to range recover. Commits that only those peers have are lost."`
+	DataDir       string `required:"" type:"path" placeholder:"DIR" help:"Directory of this node's data."`
+	Listen        string `required:"" placeholder:"ADDR" help:"TCP and UDP address for other nodes."`
+	Advertise     string `placeholder:"ADDR" help:"Address at which other nodes reach this one. Default: --listen, with the address that routes to --join in place of a wildcard."`
+	MetricsListen string `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
+	AcceptOldDisk bool   `help:"For one start: serves from a copied data directory without waiting for its peers. A copy that is known to be old only offers its replicas to range recover. Commits that only those peers have are lost."`
 	nodeFlags
 	Placement placementFlags `embed:"" group:"Placement"`
 }
@@ -81,7 +80,6 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		FailureDomain:       c.FailureDomain,
 		SecretFile:          c.ClusterSecretFile,
 		AcceptedSecretFiles: c.AcceptedSecretFile,
-		ReadLease:           c.ReadLease,
 		AcceptsOldDisk:      c.AcceptOldDisk,
 		CacheSize:           cacheSize,
 		Backup:              backupConfig,

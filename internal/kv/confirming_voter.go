@@ -13,8 +13,6 @@ type ConfirmingVoter struct {
 	ReplicaID ReplicaID
 	// Term is the leader's.
 	Term uint64
-	// IsOnlyForUrgentReads asks the sender to leave the reads that may be delayed to the leader, which confirms them in batches.
-	IsOnlyForUrgentReads bool
 }
 
 // Append appends the encoding of w.
@@ -24,7 +22,7 @@ func (w ConfirmingVoter) Append(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = codec.AppendUint(codec.AppendFixedUint(buffer, w.BootID), w.RangeID)
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, w.ReplicaID), w.Term), w.IsOnlyForUrgentReads)
+	return codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, w.ReplicaID), w.Term), false)
 }
 
 // ReadConfirmingVoter reads a value of ConfirmingVoter.Append.
@@ -33,9 +31,10 @@ func ReadConfirmingVoter(decoder *codec.Decoder) ConfirmingVoter {
 	if nodeID == 0 {
 		return ConfirmingVoter{}
 	}
-	return ConfirmingVoter{
+	voter := ConfirmingVoter{
 		NodeID: nodeID, BootID: decoder.ReadFixedUint(),
 		RangeID: RangeID(decoder.ReadUint()), ReplicaID: ReplicaID(decoder.ReadUint()), Term: decoder.ReadUint(),
-		IsOnlyForUrgentReads: decoder.ReadBool(),
 	}
+	decoder.ReadBool() // With this flag, leaders of earlier releases offer to confirm reads in batches.
+	return voter
 }

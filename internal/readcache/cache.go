@@ -35,7 +35,7 @@ const (
 
 // Router is the part of a routing.Router that freshness checks use.
 type Router interface {
-	FindQuorum(clusterKey []byte, isUrgent bool) routing.Quorum
+	FindQuorum(clusterKey []byte) routing.Quorum
 	SendToQuorum(ctx context.Context, quorum routing.Quorum, clusterKey, voters, request []byte) ([]byte, error)
 }
 

@@ -69,7 +69,7 @@ func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) kv.Version
 	if checked == nil || checked.getPosition().StreamID == 0 {
 		return 0
 	}
-	own, quorum := d.cache.waiterPool.Get().(*waiter), d.cache.config.Router.FindQuorum(d.source.GetPrefix(), isUrgent)
+	own, quorum := d.cache.waiterPool.Get().(*waiter), d.cache.config.Router.FindQuorum(d.source.GetPrefix())
 	owned, isPaced := d.cache.joinRound(own, checked, quorum, isUrgent)
 	// After a canceled wait, own may still be set, and so is not reused.
 	isCanceled := (owned == nil || isPaced) && !own.event.Wait(ctx)

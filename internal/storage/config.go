@@ -11,7 +11,6 @@ import (
 	"os"
 	"strconv"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,8 +44,6 @@ type Config struct {
 	AcceptedSecretFiles []string
 	// CacheSize is the bytes of memory outside the Go heap. Zero selects defaults.
 	CacheSize int64
-	// ReadLease is replica.Config.ReadLease.
-	ReadLease time.Duration
 	// MaxVersion is rpc.Config.MaxVersion.
 	MaxVersion clusterconfig.Version
 	// AcceptsOldDisk is replica.Config.AcceptsOldDisk.

@@ -1,8 +1,6 @@
 package storage
 
 import (
-	"time"
-
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
@@ -61,9 +59,6 @@ func (n *node) RequestLeader(clusterKey []byte) { n.store.FindRange(clusterKey) 
 
 // ConfirmLeader implements routing.Node.
 func (n *node) ConfirmLeader(voter kv.ConfirmingVoter) bool { return n.store.ConfirmLeader(voter) }
-
-// GetConfirmationDelay implements routing.Node.
-func (n *node) GetConfirmationDelay() time.Duration { return n.store.GetConfirmationDelay() }
 
 func makeRoute(status replica.RangeStatus) routing.Route {
 	return routing.Route{Descriptor: status.Descriptor, LeaderNodeID: status.LeaderNodeID, Term: status.Term}

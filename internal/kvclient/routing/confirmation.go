@@ -80,7 +80,7 @@ func (r *Router) recordVoter(clusterKey []byte, voter kv.ConfirmingVoter) {
 // startConfirmation asks the cached confirming voter of a range, if there is one.
 func (r *Router) startConfirmation(cached *voterCache, isDeferrable bool) confirmationCall {
 	voter := cached.current.Load()
-	if voter == nil || isDeferrable && voter.IsOnlyForUrgentReads {
+	if voter == nil {
 		return noConfirmation
 	}
 	return r.callVoter(cached, voter, isDeferrable)

@@ -24,8 +24,6 @@ func (n *fixedNode) ListRoutes(keys.Span) []Route          { return []Route{n.ro
 func (n *fixedNode) RequestLeader([]byte)                  {}
 func (n *fixedNode) ConfirmLeader(kv.ConfirmingVoter) bool { return false }
 
-func (n *fixedNode) GetConfirmationDelay() time.Duration { return 4 * time.Millisecond }
-
 type handlerFunc func(request []byte, sender kv.Responder)
 
 func (f handlerFunc) Handle(_, request []byte, sender kv.Responder) { f(request, sender) }

@@ -22,8 +22,6 @@ type Node interface {
 	RequestLeader(clusterKey []byte)
 	// ConfirmLeader reports whether the node is voter and knows of no later term.
 	ConfirmLeader(voter kv.ConfirmingVoter) bool
-	// GetConfirmationDelay returns how long a leader on this node usually waits for a voter's answer.
-	GetConfirmationDelay() time.Duration
 }
 
 // Server is the storage node's side of routing: it receives routed requests, publishes the node's routes, and is a
@@ -35,7 +33,6 @@ type Server struct {
 	node         Node
 	publisher    publisher
 	publications publicationQueue
-	batching     batchingPolicy
 }
 
 // NewServer starts answering lookups, publications, confirmations and relays on the endpoint of the node's own router.
@@ -60,9 +57,6 @@ func (s *Server) Handle(method rpc.Method, handler kv.Handler) {
 			replier.Fail(codec.ErrMalformed)
 			return
 		}
-		if replier.MeasureGap() >= minIsolationGap {
-			s.batching.isolatedCount.Add(1)
-		}
 		sender := &responder{server: s, replier: replier, handler: handler, clusterKey: clusterKey, request: decoder.ReadRest(), askedVoter: voter}
 		if method == rpc.MethodKV {
 			sender.holdDeadline = s.router.config.Runtime.Now() + maxHoldTime
@@ -86,7 +80,6 @@ type responder struct {
 }
 
 func (r *responder) DelegateConfirmation(voter kv.ConfirmingVoter) bool {
-	voter.IsOnlyForUrgentReads = voter.NodeID != 0 && r.askedVoter.IsOnlyForUrgentReads
 	r.nextVoter, r.flags = voter, hasVoter
 	if voter.NodeID != 0 && voter == r.askedVoter {
 		r.flags |= needsConfirmation
@@ -96,9 +89,6 @@ func (r *responder) DelegateConfirmation(voter kv.ConfirmingVoter) bool {
 
 // makePrefix returns the reply's flags, and the next voter unless the sender has it.
 func (r *responder) makePrefix() []byte {
-	if s := r.server; r.flags&hasVoter != 0 && r.nextVoter.NodeID != 0 {
-		r.nextVoter.IsOnlyForUrgentReads = s.batching.isEnabledAt(s.router.config.Runtime.Now(), s.node)
-	}
 	if r.flags&hasVoter == 0 || r.nextVoter == r.askedVoter {
 		return append(r.prefixBuffer[:0], byte(r.flags&^hasVoter))
 	}

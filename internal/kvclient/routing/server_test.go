@@ -14,12 +14,11 @@ func TestLeaderAcceptsEitherConfirmingVoter(t *testing.T) {
 		askedVoter kv.ConfirmingVoter
 		expected   replyFlags
 	}{
-		"preferred":         {preferred, needsConfirmation},
-		"alternate":         {alternate, needsConfirmation},
-		"outdated batching": {kv.ConfirmingVoter{NodeID: 3, Term: 5, IsOnlyForUrgentReads: true}, needsConfirmation | hasVoter},
-		"earlier term":      {kv.ConfirmingVoter{NodeID: 3, Term: 4}, hasVoter},
-		"another boot":      {kv.ConfirmingVoter{NodeID: 3, Term: 5, BootID: 1}, hasVoter},
-		"none":              {kv.ConfirmingVoter{}, hasVoter},
+		"preferred":    {preferred, needsConfirmation},
+		"alternate":    {alternate, needsConfirmation},
+		"earlier term": {kv.ConfirmingVoter{NodeID: 3, Term: 4}, hasVoter},
+		"another boot": {kv.ConfirmingVoter{NodeID: 3, Term: 5, BootID: 1}, hasVoter},
+		"none":         {kv.ConfirmingVoter{}, hasVoter},
 	} {
 		t.Run(name, func(t *testing.T) {
 			replier := &flagRecorder{}

@@ -16,13 +16,12 @@ type Quorum struct {
 }
 
 // FindQuorum returns the quorum of a key that Locate has found.
-func (r *Router) FindQuorum(clusterKey []byte, isUrgent bool) Quorum {
+func (r *Router) FindQuorum(clusterKey []byte) Quorum {
 	cached := r.cache.findEntry(clusterKey)
 	r.predictVoter(cached)
 	quorum := Quorum{LeaderNodeID: kv.NodeID(cached.target.Load()), RangeID: cached.descriptor.RangeID}
-	if voter := cached.voter.current.Load(); voter != nil && (isUrgent || !voter.IsOnlyForUrgentReads) {
+	if voter := cached.voter.current.Load(); voter != nil {
 		quorum.Voter = voter.ConfirmingVoter
-		quorum.Voter.IsOnlyForUrgentReads = false
 	}
 	return quorum
 }

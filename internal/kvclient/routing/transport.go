@@ -2,7 +2,6 @@ package routing
 
 import (
 	"context"
-	"time"
 
 	"github.com/baltra/baltradb/internal/rpc"
 )
@@ -29,7 +28,6 @@ type Call interface {
 type Replier interface {
 	Reply(prefix, body []byte)
 	Fail(err error)
-	MeasureGap() time.Duration
 }
 
 func callPeer(ctx context.Context, peer Peer, method rpc.Method, request []byte) ([]byte, error) {

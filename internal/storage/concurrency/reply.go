@@ -7,7 +7,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/storage/engine"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
-	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 var replyPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -57,7 +56,7 @@ func (a *attempt) reply(err error) {
 	status := a.response.Status
 	// A request that is addressed to a later part of the database reaches home only through an outdated range cache.
 	attachRanges := status == message.StatusWrongRange || (a.view != nil && a.view.isHome && !a.isHome)
-	skipsConfirmation := a.view == nil || a.view.leader.hasLease() || status == message.StatusThrottled || status == message.StatusWrongRange ||
+	skipsConfirmation := a.view == nil || status == message.StatusThrottled || status == message.StatusWrongRange ||
 		status == message.StatusOK && (op.hasTrait(skipsConfirm) || op.hasFlag(message.FlagSkipConfirm))
 	if !skipsConfirmation {
 		a.response.VoterCount = a.view.leader.countVoters()
@@ -124,10 +123,4 @@ func (o *operation) releaseTenant() {
 // isMissingLocked reports whether the tenant stands for a database that does not exist.
 func (t *tenant) isMissingLocked() bool {
 	return len(t.views) == 1 && t.views[0].isHome && t.views[0].header == nil
-}
-
-// hasLease reports whether a read lease makes a confirmation unnecessary.
-func (l *leader) hasLease() bool {
-	holder, isHolder := l.leadership.(replica.LeaseHolder)
-	return isHolder && holder.HasLease()
 }

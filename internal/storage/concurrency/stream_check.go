@@ -64,7 +64,7 @@ func (l *leader) isConfirmedBy(voters []kv.ConfirmingVoter) bool {
 }
 
 func (l *leader) confirmAndReply(reply []byte, responder kv.Responder) {
-	if preferred, _ := l.leadership.GetConfirmingVoters(); l.hasLease() || responder.DelegateConfirmation(preferred) {
+	if preferred, _ := l.leadership.GetConfirmingVoters(); responder.DelegateConfirmation(preferred) {
 		responder.Reply(reply, false)
 		return
 	}

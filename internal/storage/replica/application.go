@@ -50,13 +50,6 @@ type Leadership interface {
 	Resign()
 }
 
-// LeaseHolder is the optional part of a Leadership that Config.ReadLease turns on.
-type LeaseHolder interface {
-	// HasLease returns true only if a Confirm at this moment could succeed, provided that the nodes' clocks run at
-	// about the same rate. It sends nothing.
-	HasLease() bool
-}
-
 // Command is an evaluated write.
 type Command struct {
 	// Batch is the representation of a Pebble batch. Its stored keys lie in the leadership's span, in any space of

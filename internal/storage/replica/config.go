@@ -35,12 +35,6 @@ type Config struct {
 	// an old copy (ErrStaleDisk or ErrRecoveredOldDisk). The store then sends and answers nothing.
 	OnFailure func(err error)
 
-	// ReadLease lets one confirmation cover the reads of this long, up to MaxReadLease. It saves a busy range's reads a
-	// round trip, and about half of their CPU time on storage nodes. It is off by default, because a read may then be
-	// stale if a node's monotonic clock stops, as when its virtual machine is suspended. Turn it on, on every node,
-	// where that cannot happen. See journal/read-confirmation.md.
-	ReadLease time.Duration
-
 	// AwaitsWitnesses keeps a starting store out of replication until FinishWitnessCheck.
 	AwaitsWitnesses bool
 	// AcceptsOldDisk spares a copied log the wait for its peers. A disk that is known to be old then

@@ -80,7 +80,6 @@ type confirmationState struct {
 	// parked holds the callers that arrived after the seal. They fail when the leadership stops.
 	parked              []func(bool)
 	isSealed, isStopped bool
-	isLeaseForfeited    bool
 }
 
 type confirmRound struct {
@@ -94,8 +93,6 @@ type confirmRound struct {
 	startCheck    int
 	// retryTime and endTime are values of confirmer.checkedTime.
 	retryTime, endTime time.Duration
-	// promise is the least time from startTime for which the confirming voters withhold their votes.
-	startTime, promise time.Duration
 	// firstCallback backs callbacks, to save an allocation.
 	firstCallback [1]func(bool)
 }
@@ -160,9 +157,6 @@ func (c *confirmer) pipelineRoundLocked(round *confirmRound) {
 
 func (c *confirmer) startRoundLocked(l *leadership, done func(bool)) {
 	round := &confirmRound{leadership: l, descriptor: l.GetDescriptor(), startCheck: c.checkCount, endTime: c.checkedTime + confirmTimeout}
-	if config := &c.store.config; config.ReadLease > 0 {
-		round.startTime, round.promise = config.Clock.Now(), config.ReadLease
-	}
 	var storage [maxInlineVoterCount]*confirmPeer
 	peers := selectQuorum(c.appendVoterPeersLocked(storage[:0], round.descriptor))
 	round.missingCount = len(peers)
@@ -255,8 +249,7 @@ func (r *confirmRound) finish(callbacks []func(bool)) []func(bool) {
 	return callbacks
 }
 
-// answerConfirmRequest runs on the transport's goroutine. The response states how long this node withholds its votes
-// from the ranges that it confirms.
+// answerConfirmRequest runs on the transport's goroutine.
 func (s *Store) answerConfirmRequest(from kv.NodeID, request []byte) {
 	if !s.isServing.Load() {
 		return
@@ -264,7 +257,7 @@ func (s *Store) answerConfirmRequest(from kv.NodeID, request []byte) {
 	decoder := codec.NewDecoder(request)
 	response := append(make([]byte, 0, 32+len(request)/3), confirmResponseMessage)
 	response = codec.AppendUint(codec.AppendUint(response, decoder.ReadUint()), s.bootID)
-	response = codec.AppendInt(response, int64(s.config.ReadLease))
+	response = codec.AppendInt(response, 0) // The duration of a read lease, which earlier releases could grant.
 	s.directory.mutex.RLock()
 	for decoder.HasMore() {
 		r, replicaID, term := s.directory.byID[kv.RangeID(decoder.ReadUint())], decoder.ReadUint(), decoder.ReadUint()
@@ -274,9 +267,14 @@ func (s *Store) answerConfirmRequest(from kv.NodeID, request []byte) {
 	s.config.Transport.Send(from, UrgentClass, response)
 }
 
+// confirmTerm reports whether a voter has voted in no term above term. It runs on the transport's goroutine.
+func (s *Store) confirmTerm(r *replica, term uint64) bool {
+	return !s.isSuspended(r) && r.term.Load() <= term
+}
+
 func (c *confirmer) handleResponse(from kv.NodeID, response []byte) {
 	decoder := codec.NewDecoder(response)
-	requestID, bootID, promise := decoder.ReadUint(), decoder.ReadUint(), time.Duration(decoder.ReadInt())
+	requestID, bootID, _ := decoder.ReadUint(), decoder.ReadUint(), decoder.ReadInt()
 	var callbacksArray [32]func(bool)
 	callbacks := callbacksArray[:0]
 	c.mutex.Lock()
@@ -286,8 +284,7 @@ func (c *confirmer) handleResponse(from kv.NodeID, response []byte) {
 		c.requests = slices.Delete(c.requests, index, index+1)
 		c.roundTrip.AddSample(min(c.store.config.Clock.Now()-request.sendTime, maxConfirmCheckInterval))
 		for _, round := range request.rounds {
-			if decoder.ReadBool() && !round.isFinished() && round.recordConfirmation(from, promise) {
-				round.extendLease()
+			if decoder.ReadBool() && !round.isFinished() && round.recordConfirmation(from) {
 				callbacks = round.finish(callbacks)
 			}
 		}
@@ -301,8 +298,7 @@ func (c *confirmer) handleResponse(from kv.NodeID, response []byte) {
 }
 
 // recordConfirmation reports whether a voter's confirmation completes the majority.
-func (r *confirmRound) recordConfirmation(from kv.NodeID, promise time.Duration) bool {
-	r.promise = min(r.promise, promise)
+func (r *confirmRound) recordConfirmation(from kv.NodeID) bool {
 	bit := uint64(1) << slices.IndexFunc(r.descriptor.Replicas, func(member kv.ReplicaDescriptor) bool {
 		return member.NodeID == from
 	})
@@ -363,7 +359,6 @@ func (c *confirmer) seal(l *leadership) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	l.confirmation.isSealed = true
-	l.revokeLeaseLocked()
 }
 
 // stop fails all of a leadership's callers.
@@ -377,7 +372,6 @@ func (c *confirmer) stop(l *leadership) {
 	}
 	failed = append(failed, l.confirmation.parked...)
 	l.confirmation = confirmationState{isStopped: true}
-	l.revokeLeaseLocked()
 	c.mutex.Unlock()
 	runCallbacks(failed, false)
 }

@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"time"
-
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -11,8 +9,7 @@ func (l *leadership) GetConfirmingVoters() (preferred, alternate kv.ConfirmingVo
 	c := &l.store.confirmer
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	// A lease is cheaper than a voter, and only the leader's own confirmations extend it.
-	if l.confirmation.isSealed || l.confirmation.isStopped || l.store.config.ReadLease > 0 {
+	if l.confirmation.isSealed || l.confirmation.isStopped {
 		return preferred, alternate
 	}
 	descriptor := l.GetDescriptor()
@@ -39,8 +36,5 @@ func (s *Store) ConfirmLeader(voter kv.ConfirmingVoter) bool {
 	s.directory.mutex.RLock()
 	defer s.directory.mutex.RUnlock()
 	r := s.directory.byID[voter.RangeID]
-	return r != nil && r.id == voter.ReplicaID && r.term.Load() <= voter.Term && !s.isSuspended(r)
+	return r != nil && r.id == voter.ReplicaID && s.confirmTerm(r, voter.Term)
 }
-
-// GetConfirmationDelay returns the usual round trip of this node's own confirmations.
-func (s *Store) GetConfirmationDelay() time.Duration { return s.confirmer.roundTrip.GetMean() }

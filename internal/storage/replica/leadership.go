@@ -25,7 +25,6 @@ type leadership struct {
 	replica    *replica
 	term       uint64
 	descriptor atomic.Pointer[kv.RangeDescriptor]
-	lease      atomic.Pointer[readLease]
 
 	// submitted holds commands that the loop has not seen. The inbox's mutex guards it.
 	submitted []proposal
@@ -199,7 +198,6 @@ func (s *Store) advanceLeader(r *replica) {
 	if r.leadership == nil && r.frozenBy == (mergeID{}) {
 		r.leadership = &leadership{store: s, replica: r, term: r.term.Load(), proposedSizeBytes: r.sizeBytes}
 		r.leadership.descriptor.Store(r.descriptor)
-		r.leadership.confirmation.isLeaseForfeited = r.hasSentTransfer
 		s.config.Application.StartLeadership(r.leadership, r.applicationState)
 	}
 	s.advanceSwap(r)

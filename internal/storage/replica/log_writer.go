@@ -75,7 +75,7 @@ func (s *Store) releaseWaiter(waiter syncWaiter) {
 		if response.GetTo() != uint64(r.id) {
 			s.sendRaftMessage(r, raftRecord, response)
 		} else if r.rawNode == waiter.rawNode && !r.isDestroyed {
-			s.stepUnlessPromised(r, response)
+			s.stepRaft(r, response)
 		}
 	}
 }

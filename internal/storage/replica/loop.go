@@ -218,8 +218,6 @@ func (s *Store) drainGroups() {
 			if invariants.Enabled {
 				s.checkReplica(r)
 			}
-			// A replica that is dirty again may hold a vote whose term is not yet published.
-			r.promise.isVoting.CompareAndSwap(true, r.isDirty)
 		}
 	}
 	clear(s.dirty)

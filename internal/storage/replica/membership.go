@@ -157,8 +157,7 @@ func (s *Store) makeTransfer(nodeID kv.NodeID) func(r *replica) (bool, error) {
 		}
 		r.isTransferring = true
 		if (r.leadership.proposedCount == 0 || s.IsSlow()) && r.getProgress(member.ReplicaID).Match == r.log.GetLastIndex() {
-			r.operation.endsWithLeadership, r.hasSentTransfer = true, true
-			s.revokeLease(r)
+			r.operation.endsWithLeadership = true
 			s.sendRaftMessage(r, raftRecord, makeRaftMessage(raftpb.MsgTimeoutNow, r.id, member.ReplicaID, r.term.Load()))
 		}
 		return false, nil

@@ -162,7 +162,6 @@ func (s *Store) tickQuarantine(r *replica) {
 	}
 	if r.isLeader() {
 		if successor, exists := r.descriptor.FindReplica(s.chooseSuccessor(r)); exists {
-			r.hasSentTransfer = true
 			s.sendRaftMessage(r, raftRecord, makeRaftMessage(raftpb.MsgTimeoutNow, r.id, successor.ReplicaID, r.term.Load()))
 		}
 	} else if leaderNodeID := r.findNode(r.leaderID); leaderNodeID != 0 && s.tickCount%repairRequestIntervalTicks == 0 {

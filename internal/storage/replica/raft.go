@@ -63,7 +63,7 @@ func (s *Store) handleRaftMessage(from kv.NodeID, rangeID kv.RangeID, message *r
 	if !s.mayVote(r, message) {
 		return
 	}
-	s.stepUnlessPromised(r, message)
+	s.stepRaft(r, message)
 	if r.isTransferring && message.GetType() == raftpb.MsgAppResp {
 		s.advanceLeader(r)
 	}

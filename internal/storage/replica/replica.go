@@ -40,7 +40,6 @@ type replica struct {
 	term atomic.Uint64
 	// recoveryEpoch is that of the forced recovery that created the replica, or its left side. Any goroutine may read it.
 	recoveryEpoch atomic.Uint64
-	promise       votePromise
 	leaderID      kv.ReplicaID
 	// status is guarded by the directory's mutex.
 	status RangeStatus
@@ -79,8 +78,6 @@ type leaderState struct {
 	isChangePending bool
 	// isTransferring holds back commands.
 	isTransferring bool
-	// hasSentTransfer means that a follower may force an election at any time in this term.
-	hasSentTransfer bool
 	// sendsEmptyAppends lets the next Ready send appends without entries. Most only carry the commit index, which the
 	// next append or tick carries as well.
 	sendsEmptyAppends bool

@@ -275,9 +275,8 @@ func (s *Store) abortInstallation(incoming *incomingSnapshot) {
 		if suspended == nil || !suspended.isInitialized() {
 			continue
 		}
-		if r, err := s.initializeReplica(suspended.id, suspended.rangeState); s.checkError(err) {
-			r.promise.extend(suspended.promise.endTime.Load())
-		}
+		_, err := s.initializeReplica(suspended.id, suspended.rangeState)
+		s.checkError(err)
 	}
 	s.finishIncomingSnapshot(incoming, snapshotRefused)
 }
@@ -292,7 +291,6 @@ func (s *Store) finishInstallation(incoming *incomingSnapshot) {
 	if !s.checkError(err) {
 		return
 	}
-	r.promise.extend(plan.replica.promise.endTime.Load())
 	r.recordSender(incoming.leaderID, incoming.nodeID)
 	s.config.Application.ObserveState(r.applicationState)
 	s.acknowledgeState(r, incoming.leaderID, incoming.term, state.appliedIndex, state.appliedTerm)

@@ -4,12 +4,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/tidwall/btree"
@@ -35,8 +33,7 @@ const LogDirectoryName = "raftlog"
 type Store struct {
 	config Config
 	// bootID identifies this start of the node.
-	bootID   uint64
-	openTime time.Duration
+	bootID uint64
 
 	isStarted atomic.Bool
 	// isHalted is set once, by a failure or by Close. The loop then only fails what is submitted to it.
@@ -102,9 +99,6 @@ type Store struct {
 
 // Open recovers the store. It calls Application.ObserveState, but sends nothing before Start.
 func Open(config Config) (*Store, error) {
-	if config.ReadLease < 0 || config.ReadLease > MaxReadLease {
-		return nil, fmt.Errorf("the read lease is %v, but must be between 0 and %v", config.ReadLease, MaxReadLease)
-	}
 	store := &Store{engineSnapshots: make(map[*pebble.Snapshot]struct{})}
 	store.lifetime, store.endLifetime = context.WithCancel(context.Background())
 	config.LogSegmentBytes = cmp.Or(config.LogSegmentBytes, defaultLogSegmentBytes)
@@ -117,7 +111,7 @@ func Open(config Config) (*Store, error) {
 	if config.Execute == nil {
 		config.Execute = newPoolExecutor(store.lifetime.Done())
 	}
-	store.config, store.openTime = config, config.Clock.Now()
+	store.config = config
 	store.random = rand.New(rand.NewPCG(cmp.Or(config.Seed, rand.Uint64()), uint64(config.NodeID)))
 	store.bootID = store.random.Uint64()
 	store.runLoopTask, store.proposalTask = store.runLoop, store.proposeSubmitted

@@ -55,7 +55,6 @@ type cluster struct {
 type clusterOptions struct {
 	seed                       uint64
 	nodeCount, logSegmentBytes int
-	readLease                  time.Duration
 }
 
 // node is a machine. Its store is nil while it is down.
@@ -184,7 +183,7 @@ func (n *node) openStore() error {
 	store, err := replica.Open(replica.Config{
 		NodeID: n.id, Engine: n.engine, Application: n.application,
 		Transport:       transport{cluster: c, process: current, from: n.id},
-		LogSegmentBytes: c.logSegmentBytes, SnapshotChunkBytes: 512, SnapshotTableBytes: 2 << 10, ReadLease: c.readLease,
+		LogSegmentBytes: c.logSegmentBytes, SnapshotChunkBytes: 512, SnapshotTableBytes: 2 << 10,
 		Logger: n.getLogger(), Clock: current, TickPhase: -current.Now(), Seed: c.random.Uint64() | 1,
 		// Depending on the node and its start, all, some or few commands are written outside the loop.
 		MinBulkBytes: 1 << (4 * ((uint64(n.id) + n.startCount) % 4)),

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -11,17 +10,11 @@ import (
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
-// runWithAndWithoutLease starts test just after node 1 has confirmed a read.
-func runWithAndWithoutLease(t *testing.T, test func(t *testing.T, c *counterCluster)) {
-	for _, readLease := range []time.Duration{0, replica.MaxReadLease} {
-		t.Run(fmt.Sprint("lease=", readLease), func(t *testing.T) {
-			c := newLeasingCluster(t, 3, 1, readLease)
-			l := c.nodes[0].findLeadership(0)
-			require.True(t, c.tryRead(l, 0))
-			require.Equal(t, readLease > 0, l.hasLease())
-			test(t, c)
-		})
-	}
+// newConfirmedCluster returns a cluster in which node 1 has just confirmed a read.
+func newConfirmedCluster(t *testing.T) *counterCluster {
+	c := newQuiescentCluster(t, 3, 1)
+	require.True(t, c.tryRead(c.nodes[0].findLeadership(0), 0))
+	return c
 }
 
 func TestConfirmationSharesMessagesAndWakesNoGroup(t *testing.T) {
@@ -86,55 +79,51 @@ func TestMinorityNeitherReadsNorWrites(t *testing.T) {
 // A lease based on node-pair liveness has two leaders here: every node stays live to the old leader, which never hears
 // of the election that it started.
 func TestNoConfirmationAfterAnUnreportedTransfer(t *testing.T) {
-	runWithAndWithoutLease(t, func(t *testing.T, c *counterCluster) {
-		old := c.nodes[0].findLeadership(0)
-		c.filter = func(route link, class replica.MessageClass) bool {
-			return route.to != 1 || class == replica.UrgentClass
-		}
-		var result error
-		c.nodes[0].store.TransferLeadership(1, 2, func(err error) { result = err })
-		c.waitUntil(10*time.Millisecond, "the target leads", func() bool { return c.nodes[1].findLeadership(0) != nil })
-		require.False(t, old.hasLease())
-		c.waitUntil(time.Second, "the transfer is aborted", func() bool { return errors.Is(result, replica.ErrReplicaBehind) })
-		require.True(t, c.tryIncrement(c.nodes[1], 0, time.Second))
-		require.False(t, old.isStopped)
-		require.False(t, c.tryRead(old, 0))
-	})
+	c := newConfirmedCluster(t)
+	old := c.nodes[0].findLeadership(0)
+	c.filter = func(route link, class replica.MessageClass) bool {
+		return route.to != 1 || class == replica.UrgentClass
+	}
+	var result error
+	c.nodes[0].store.TransferLeadership(1, 2, func(err error) { result = err })
+	c.waitUntil(10*time.Millisecond, "the target leads", func() bool { return c.nodes[1].findLeadership(0) != nil })
+	c.waitUntil(time.Second, "the transfer is aborted", func() bool { return errors.Is(result, replica.ErrReplicaBehind) })
+	require.True(t, c.tryIncrement(c.nodes[1], 0, time.Second))
+	require.False(t, old.isStopped)
+	require.False(t, c.tryRead(old, 0))
 }
 
 // A restarted follower has forgotten its leader and votes at once, which a lease would have to wait out.
 func TestNoConfirmationAfterRestartedFollowersElect(t *testing.T) {
-	runWithAndWithoutLease(t, func(t *testing.T, c *counterCluster) {
-		old := c.nodes[0].findLeadership(0)
-		c.filter = func(route link, class replica.MessageClass) bool {
-			return route.to != 1 && route.from != 1 || class == replica.UrgentClass
-		}
-		for _, follower := range c.nodes[1:] {
-			follower.crash()
-			follower.start()
-		}
-		c.waitUntil(1400*time.Millisecond, "a follower leads", func() bool { return c.isServedWithout(c.nodes[0]) })
-		require.False(t, old.isStopped)
-		require.False(t, c.tryRead(old, 0))
-	})
+	c := newConfirmedCluster(t)
+	old := c.nodes[0].findLeadership(0)
+	c.filter = func(route link, class replica.MessageClass) bool {
+		return route.to != 1 && route.from != 1 || class == replica.UrgentClass
+	}
+	for _, follower := range c.nodes[1:] {
+		follower.crash()
+		follower.start()
+	}
+	c.waitUntil(1400*time.Millisecond, "a follower leads", func() bool { return c.isServedWithout(c.nodes[0]) })
+	require.False(t, old.isStopped)
+	require.False(t, c.tryRead(old, 0))
 }
 
 // The followers commit and apply a split while the leader's own log write is slow, so the terms of the left side agree.
 func TestNoConfirmationOnceASplitIsProposed(t *testing.T) {
-	runWithAndWithoutLease(t, func(t *testing.T, c *counterCluster) {
-		leader, key := c.nodes[0], makeCounterKey(1)
-		old := leader.findLeadership(1)
-		leader.store.Split(1, key, 2, replica.SplitSizes{}, func(error) {})
-		leader.stallLog()
-		c.waitUntil(1400*time.Millisecond, "a follower leads the right side", func() bool {
-			return c.nodes[1].findLeadership(1) != nil || c.nodes[2].findLeadership(1) != nil
-		})
-		require.False(t, old.isStopped)
-		c.read(old, 1, func(isConfirmed bool) { require.False(t, isConfirmed) })
-		c.runFor(50 * time.Millisecond)
-		leader.resumeLog()
-		c.checkCounters()
+	c := newConfirmedCluster(t)
+	leader, key := c.nodes[0], makeCounterKey(1)
+	old := leader.findLeadership(1)
+	leader.store.Split(1, key, 2, replica.SplitSizes{}, func(error) {})
+	leader.stallLog()
+	c.waitUntil(1400*time.Millisecond, "a follower leads the right side", func() bool {
+		return c.nodes[1].findLeadership(1) != nil || c.nodes[2].findLeadership(1) != nil
 	})
+	require.False(t, old.isStopped)
+	c.read(old, 1, func(isConfirmed bool) { require.False(t, isConfirmed) })
+	c.runFor(50 * time.Millisecond)
+	leader.resumeLog()
+	c.checkCounters()
 }
 
 // On a network that is slower than the least timeouts, neither a confirmation nor a commit may involve the third node.

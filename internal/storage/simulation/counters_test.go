@@ -211,8 +211,6 @@ func (c *counterCluster) increment(l *counterLeadership, index int, done func(re
 	})
 }
 
-func (l *counterLeadership) hasLease() bool { return l.Leadership.(replica.LeaseHolder).HasLease() }
-
 // read reads a counter on a leader, and checks that a confirmed value is current.
 func (c *counterCluster) read(l *counterLeadership, index int, done func(isConfirmed bool)) {
 	value, acknowledged, wasSuperseded, startTime := l.node.readClientCounter(index), c.counters[index].acknowledged, l.isSuperseded, c.now
@@ -224,11 +222,7 @@ func (c *counterCluster) read(l *counterLeadership, index int, done func(isConfi
 		}
 		done(isConfirmed)
 	}
-	if l.hasLease() {
-		checkRead(true)
-	} else {
-		l.Confirm(checkRead)
-	}
+	l.Confirm(checkRead)
 }
 
 // runClient reads and increments random counters on every node that believes it leads them, while isRunning holds.

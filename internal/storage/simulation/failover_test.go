@@ -15,12 +15,8 @@ const failoverLimit = 3 * time.Second
 
 // newQuiescentCluster returns a cluster whose ranges 1 to rangeCount are led by node 1, and have stopped ticking.
 func newQuiescentCluster(t *testing.T, nodeCount, rangeCount int) *counterCluster {
-	return newLeasingCluster(t, nodeCount, rangeCount, 0)
-}
-
-func newLeasingCluster(t *testing.T, nodeCount, rangeCount int, readLease time.Duration) *counterCluster {
 	c := newCounterCluster(t, clusterOptions{
-		seed: 1, nodeCount: nodeCount, logSegmentBytes: smallLogSegmentBytes * max(1, rangeCount/4), readLease: readLease,
+		seed: 1, nodeCount: nodeCount, logSegmentBytes: smallLogSegmentBytes * max(1, rangeCount/4),
 	})
 	c.completeOperation(leftKey, bindNode((*replica.Store).TransferLeadership, 1))
 	c.completeIncrement(0)

@@ -42,13 +42,8 @@ func runSeeds(t *testing.T, run func(t *testing.T, seed uint64)) {
 	}
 }
 
-// makeRandomOptions turns read leases on for a quarter of the seeds.
 func makeRandomOptions(seed uint64, logSegmentBytes int) clusterOptions {
-	options := clusterOptions{seed: seed, nodeCount: randomNodeCount, logSegmentBytes: logSegmentBytes}
-	if seed%4 == 0 {
-		options.readLease = replica.MaxReadLease
-	}
-	return options
+	return clusterOptions{seed: seed, nodeCount: randomNodeCount, logSegmentBytes: logSegmentBytes}
 }
 
 func TestRandomReplication(t *testing.T) {

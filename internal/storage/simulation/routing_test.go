@@ -74,14 +74,6 @@ func (n routedNode) RequestLeader(clusterKey []byte) { n.store.FindRange(cluster
 
 func (n routedNode) ConfirmLeader(voter kv.ConfirmingVoter) bool { return n.store.ConfirmLeader(voter) }
 
-// GetConfirmationDelay makes the nodes with even IDs confirm reads in batches during every other second, whatever their load.
-func (n routedNode) GetConfirmationDelay() time.Duration {
-	if n.id%2 == 0 && n.cluster.now/time.Second%2 == 0 {
-		return time.Hour
-	}
-	return 0
-}
-
 func (r *clientRuntime) Handle(method rpc.Method, handler func([]byte, routing.Replier)) {
 	r.handlers[method] = handler
 }
@@ -171,8 +163,6 @@ func (c *call) Wait(ctx context.Context) ([]byte, error) {
 	return c.reply, c.err
 }
 
-func (*call) MeasureGap() time.Duration { return time.Second }
-
 func (c *call) Cancel() { c.finish(nil, nil) }
 
 func (c *call) Reply(prefix, body []byte) {
@@ -217,7 +207,7 @@ func TestUnreachableRangeIsLoggedWithItsCauses(t *testing.T) {
 	})
 }
 
-func TestBusyLeaderConfirmsOnlyTheReadsWithoutLocks(t *testing.T) {
+func TestSenderAsksTheConfirmingVoter(t *testing.T) {
 	c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
 	c.runToCompletion("the databases exist", c.createDatabases)
 	leader := c.findNode(2)
@@ -226,19 +216,19 @@ func TestBusyLeaderConfirmsOnlyTheReadsWithoutLocks(t *testing.T) {
 	c.runCoroutine(runtime, "the reads end", func() {
 		database := c.openDatabase(client, &c.databases[0])
 		require.NoError(t, insertKeys(t.Context(), beginTransaction(database, false), firstRowKey))
-		require.NoError(t, runtime.Sleep(t.Context(), 4*time.Second-c.now%(2*time.Second)))
 		requireFirstRow(t, database)
 
 		clear(c.callCounts)
 		requireFirstRow(t, database)
-		require.Zero(t, c.callCounts[rpc.MethodConfirm])
+		require.Equal(t, 1, c.callCounts[rpc.MethodConfirm])
 		txn := beginTransaction(database, true)
 		require.NoError(t, lockKey(t, txn, firstRowKey))
-		require.Equal(t, 1, c.callCounts[rpc.MethodConfirm])
+		require.Equal(t, 2, c.callCounts[rpc.MethodConfirm])
 		txn.Rollback()
 
 		c.isolate(leader)
-		c.AfterFunc(time.Second/2, c.healPartitions)
+		runtime.unreachable[1], runtime.unreachable[3] = true, true
+		c.AfterFunc(time.Second/2, func() { c.healPartitions(); clear(runtime.unreachable) })
 		startTime := c.now
 		requireFirstRow(t, database)
 		require.GreaterOrEqual(t, c.now-startTime, time.Second/2, "the leader answered without a confirmation")

@@ -20,7 +20,7 @@ func (c *Cluster) NewCachingClient(config readcache.Config) (*kvclient.Client, *
 }
 
 // FindQuorum implements readcache.Router.
-func (c *Cluster) FindQuorum(clusterKey []byte, _ bool) routing.Quorum {
+func (c *Cluster) FindQuorum(clusterKey []byte) routing.Quorum {
 	descriptor, _ := c.Locate(context.Background(), clusterKey)
 	return routing.Quorum{LeaderNodeID: NodeID, RangeID: descriptor.RangeID}
 }
