@@ -91,9 +91,8 @@ type Engine struct {
 	startedFlushCount  atomic.Uint64
 	finishedFlushCount uint64
 
-	// reclaimMutex is only acquired with TryLock. It guards flushCount, which is that of the last ReclaimSpaceIfQuiet.
+	// reclaimMutex is only acquired with TryLock.
 	reclaimMutex sync.Mutex
-	flushCount   int64
 	// cancelReclaim ends the last compactPiecesLocked. A failing automatic compaction would precede its compaction until the repair.
 	cancelReclaim atomic.Pointer[context.CancelFunc]
 }

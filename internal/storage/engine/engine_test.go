@@ -117,8 +117,20 @@ func TestReclaimSpaceRemovesDeletedKeys(t *testing.T) {
 		require.NoError(t, engine.DB.DeleteRange(fmt.Appendf(nil, "d%02d10", index), fmt.Appendf(nil, "d%02d99", index), pebble.NoSync))
 	}
 	require.Eventually(t, func() bool {
-		return engine.ReclaimSpaceIfQuiet(t.Context()) == nil && engine.DB.Metrics().Total().TablesSize < fullSize/4
+		return engine.ReclaimSpaceIfQuiet(t.Context(), 0) == nil && engine.DB.Metrics().Total().TablesSize < fullSize/4
 	}, 10*time.Second, 10*time.Millisecond)
 	require.False(t, engine.IsCongested())
+	require.NoError(t, engine.Close())
+}
+
+func TestLoadedEngineIsNotFlushedForReclamation(t *testing.T) {
+	engine, err := Open(Options{Directory: "/data", FS: vfs.NewMem()})
+	require.NoError(t, err)
+	require.NoError(t, engine.DB.Set([]byte("key"), nil, pebble.NoSync))
+	flushCount := engine.startedFlushCount.Load()
+	require.NoError(t, engine.ReclaimSpaceIfQuiet(t.Context(), defaultMemTableBytes/2))
+	require.Equal(t, flushCount, engine.startedFlushCount.Load())
+	require.NoError(t, engine.ReclaimSpaceIfQuiet(t.Context(), 1<<10))
+	require.Equal(t, flushCount+1, engine.startedFlushCount.Load())
 	require.NoError(t, engine.Close())
 }

@@ -21,8 +21,8 @@ const (
 	garbageDivisor = 8
 	// maxReclaimDuration ends one call of ReclaimSpace, so that the calls on a range's nodes rarely overlap.
 	maxReclaimDuration = 10 * time.Second
-	// maxQuietFlushCount allows for the periodic flush and for those that range tombstones cause.
-	maxQuietFlushCount = 3
+	// quietDivisor bounds the writes between two calls of ReclaimSpaceIfQuiet to an eighth of a memtable.
+	quietDivisor = 8
 )
 
 // piece is a span of stored keys, with the size of the tables that start in it and an estimate of their deleted bytes.
@@ -179,18 +179,14 @@ func sleep(ctx context.Context, duration time.Duration) bool {
 	}
 }
 
-// ReclaimSpaceIfQuiet is called periodically. It reclaims space if too little has been written since the last call to
-// trigger compactions, and flushes, so that the next call sees the latest deletions.
-func (e *Engine) ReclaimSpaceIfQuiet(ctx context.Context) error {
-	if !e.reclaimMutex.TryLock() {
+// ReclaimSpaceIfQuiet is called periodically, with the size of the writes since the last call. If they are too few to trigger
+// compactions, it reclaims space, and flushes, so that the next call sees the latest deletions. Under load, each such flush would
+// add a small sublevel, and bring the next rewrite of the base level forward.
+func (e *Engine) ReclaimSpaceIfQuiet(ctx context.Context, writtenBytes uint64) error {
+	if writtenBytes > e.options.MemTableSize/quietDivisor || !e.reclaimMutex.TryLock() {
 		return nil
 	}
 	defer e.reclaimMutex.Unlock()
-	// A manual compaction flushes too, which must not count as load.
-	defer func() { e.flushCount = e.DB.Metrics().Flush.Count }()
-	if e.DB.Metrics().Flush.Count-e.flushCount > maxQuietFlushCount {
-		return nil
-	}
 	if err := e.compactPiecesLocked(ctx); err != nil {
 		return err
 	}

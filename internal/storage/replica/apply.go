@@ -46,6 +46,8 @@ type applier struct {
 	minBulkBytes int
 
 	lastCommitTick int
+	// writtenBytes counts from the last periodic reclamation.
+	writtenBytes uint64
 
 	// tasks, entryBatch and the buffers are scratch space.
 	tasks                     []applyTask
@@ -261,9 +263,9 @@ func (s *Store) writeBatch() Outcome {
 		}
 	}
 	if err == nil && !applier.batch.Empty() {
+		s.recordEngineWrite(applier.batch)
 		err = applier.batch.Commit(pebble.NoSync)
 		applier.batch.Reset()
-		s.recordEngineWrite()
 	}
 	if !s.checkError(err) {
 		return Unknown
@@ -271,7 +273,8 @@ func (s *Store) writeBatch() Outcome {
 	return Applied
 }
 
-func (s *Store) recordEngineWrite() {
+func (s *Store) recordEngineWrite(batch *pebble.Batch) {
+	s.applier.writtenBytes += uint64(batch.Len())
 	s.applier.lastCommitTick = s.tickCount
 	s.hasWritten.Store(true)
 }

@@ -71,7 +71,7 @@ func (s *Store) startBulkWrite() {
 		return batch.Commit(pebble.NoSync)
 	})
 	writer.commit, writer.startTick = commit, s.tickCount
-	s.recordEngineWrite()
+	s.recordEngineWrite(batch)
 	s.config.Execute(BackgroundTask, func() {
 		if s.runGuarded(commit) {
 			s.inbox.mutex.Lock()

@@ -121,7 +121,9 @@ func (s *Store) maintainEngine() {
 		s.runInBackground(func() error { return s.config.Engine.ReclaimSpace(s.lifetime) }, func() {})
 	}
 	if s.tickCount >= reclaimIntervalTicks && s.tickCount%reclaimIntervalTicks == s.getPhaseTicks(reclaimIntervalTicks) {
-		s.runInBackground(func() error { return s.config.Engine.ReclaimSpaceIfQuiet(s.lifetime) }, func() {})
+		writtenBytes := s.applier.writtenBytes
+		s.applier.writtenBytes = 0
+		s.runInBackground(func() error { return s.config.Engine.ReclaimSpaceIfQuiet(s.lifetime, writtenBytes) }, func() {})
 	}
 }
 
