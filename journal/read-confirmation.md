@@ -132,4 +132,5 @@ did show the noise of such runs on a busy machine: up to 8% in CPU time with 32 
 ## Choice
 
 Confirmation is the default. The lease saves a fifth of a read's CPU time and nothing at p99. Under it a read can be stale
-if a leader's monotonic clock stops while its peers' clocks run, and no guarantee may depend on a clock. It is available as `--read-lease`.
+if a leader's monotonic clock stops while its peers' clocks run, and no guarantee may depend on a clock. It was available as `--read-lease`
+until after 83917fea, and was then deleted: it took 95 lines of its own, and a special case in every vote.
