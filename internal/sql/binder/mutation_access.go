@@ -127,6 +127,11 @@ func (a *mutationAuthorizer) addChecks(kind plan.PolicyCheckKind, command string
 	}
 	for _, check := range checks {
 		check.Kind = kind
-		a.node.PolicyChecks = append(a.node.PolicyChecks, check)
+		// As in PostgreSQL, a condition that the command shares with SELECT runs once.
+		if !slices.ContainsFunc(a.node.PolicyChecks, func(other plan.PolicyCheck) bool {
+			return other.Kind == kind && other.PolicyName == check.PolicyName && other.Condition.Equal(check.Condition)
+		}) {
+			a.node.PolicyChecks = append(a.node.PolicyChecks, check)
+		}
 	}
 }

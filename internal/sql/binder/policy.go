@@ -78,12 +78,15 @@ func (b *Binder) bindPolicy(use *relationUse, columns []plan.ColumnID, policy *c
 	return condition
 }
 
-// restrictSource hides the rows that the policies of a command reject, from all conditions that source already has.
+// restrictSource hides the rows that the policies of a command reject, from all conditions that source already has. As in
+// PostgreSQL, a condition that two commands share runs once.
 func (b *Binder) restrictSource(use *relationUse, source *plan.Source, command string) {
 	if checks := b.bindPolicies(use, source.Columns, command, getUsingClause); checks != nil {
 		var conditions []*plan.Expr
 		for _, check := range append(checks[1:], checks[0]) {
-			conditions = append(conditions, check.Condition)
+			if !slices.ContainsFunc(source.SecurityConditions, check.Condition.Equal) {
+				conditions = append(conditions, check.Condition)
+			}
 		}
 		source.SecurityConditions = append(conditions, source.SecurityConditions...)
 	}

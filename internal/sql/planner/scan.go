@@ -54,8 +54,18 @@ func (p *planner) getIndexes(source *plan.Source) []*boundIndex {
 	return indexes
 }
 
-// planTable returns the cheapest way to read a stored table.
+// planTable returns the cheapest way to read a stored table. A volatile filter runs above that, once for each row, because a choice
+// between scans copies, splits and hoists its filters.
 func (p *planner) planTable(source *plan.Source, r request) path {
+	var volatile []*plan.Expr
+	volatile, r.filters = plan.Partition(r.filters, (*plan.Expr).IsVolatile)
+	result := p.chooseScans(source, r)
+	result.addFilters(volatile)
+	return result
+}
+
+// chooseScans is planTable for filters that are not volatile.
+func (p *planner) chooseScans(source *plan.Source, r request) path {
 	if source.Table.Unpopulated && !p.Options.IsValidation {
 		p.Fail(sqlstate.Errorf(sqlstate.ObjectNotInPrerequisiteState, `materialized view "%s" has not been populated`,
 			source.Table.Name).WithHint("Use the REFRESH MATERIALIZED VIEW command."))
