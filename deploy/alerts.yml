@@ -53,6 +53,12 @@ groups:
         labels: {severity: critical, cause: configuration}
         annotations:
           summary: "{{ $labels.instance }} uploads none of its databases, unlike other storage nodes. Restart it with their --backup-url."
+      - alert: BackupDisabled
+        expr: count(baltradb_storage_node_id) unless on () baltradb_storage_backup_lag_seconds
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The cluster has no backup, so the loss of a range's majority loses commits and suspends its databases. Restart the storage nodes with a store as --backup-url.
       - alert: BackupDamaged
         expr: increase(baltradb_storage_backup_damage_total[1h]) > 0
         labels: {severity: warning}

@@ -70,7 +70,7 @@ tests:
           - exp_labels: {severity: info}
             exp_annotations: {summary: "2 databases are over their budget. See `baltradb db throttled`."}
       - {eval_time: 5m, alertname: DatabasesThrottled}
-  - name: A storage node without a backup store alerts only while another has one
+  - name: A cluster without a backup store alerts, and then each node that lacks it
     interval: 1m
     input_series:
       - {series: 'baltradb_storage_node_id{instance="storage-1"}', values: 1x9}
@@ -79,6 +79,12 @@ tests:
       - {series: 'baltradb_storage_backup_lag_seconds{instance="storage-2"}', values: _x6 0x3}
     alert_rule_test:
       - {eval_time: 2m, alertname: BackupBehind}
+      - eval_time: 2m
+        alertname: BackupDisabled
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: "The cluster has no backup, so the loss of a range's majority loses commits and suspends its databases. Restart the storage nodes with a store as --backup-url."}
+      - {eval_time: 5m, alertname: BackupDisabled}
       - eval_time: 5m
         alertname: BackupBehind
         exp_alerts:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net"
 	"os"
 	"slices"
 	"time"
@@ -24,10 +25,24 @@ const connectTimeout, firstUploadTimeout = time.Minute, 20 * time.Second
 
 // backupFlags initialize the cluster's backup.Setting.
 type backupFlags struct {
-	BackupURL     string        `name:"backup-url" placeholder:"URL" help:"Object store of the continuous backup: s3://BUCKET?region=REGION, or a directory that all nodes share. Snapshots and restores need it. It only initializes the cluster's setting, which \"backup set-store\" changes. \"none\" makes a storage node ignore that setting."`
+	BackupURL     string        `name:"backup-url" placeholder:"URL" help:"Object store of the continuous backup: s3://BUCKET?region=REGION, or a directory that all nodes share. Snapshots and restores need it. It only initializes the cluster's setting, which \"backup set-store\" changes. \"none\" makes a storage node ignore that setting. A storage node that does not listen on loopback requires this flag."`
 	RestoreWindow time.Duration `placeholder:"DURATION" help:"How far back a database can be restored to any time. It only initializes the cluster's setting. Default: 168h."`
 
 	BundledBackupURL string `name:"bundled-backup-url" hidden:"" help:"The directory store within the data directory of \"baltradb dev\"."`
+}
+
+// checkIsExplicit keeps a storage node that other machines can reach at listenAddress from running without a backup by accident.
+func (f backupFlags) checkIsExplicit(listenAddress string) error {
+	if f.BackupURL != "" {
+		return nil
+	}
+	resolved, err := net.ResolveTCPAddr("tcp", listenAddress)
+	if err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	} else if !resolved.IP.IsLoopback() {
+		return fmt.Errorf("--listen %s is not a loopback address, so it needs --backup-url; pass --backup-url none to run without a backup", listenAddress)
+	}
+	return nil
 }
 
 // openBackup returns a configuration without a store if there is no --backup-url.

@@ -41,6 +41,9 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 	if err != nil {
 		return err
 	}
+	if err := c.Backup.checkIsExplicit(c.Listen); err != nil {
+		return err
+	}
 	backupConfig, err := c.Backup.openBackup(signalContext)
 	if err != nil {
 		return err

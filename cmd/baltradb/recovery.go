@@ -14,15 +14,18 @@ import (
 const recoveryPollInterval = 500 * time.Millisecond
 
 type recoverRangesCommand struct {
-	RangeIDs       []uint64 `arg:"" optional:"" name:"range-id" help:"Fail if one of these ranges has a majority."`
-	AcceptDataLoss bool     `required:"" xor:"mode" help:"Confirm that every storage node that does not run is lost for good, with the commits that only those nodes had."`
-	DryRun         bool     `required:"" xor:"mode" help:"Print the plan, and change nothing."`
-	SkipRestore    bool     `help:"Restore nothing from the backup. Databases without a surviving replica are lost, and those of several ranges are suspended."`
+	RangeIDs        []uint64 `arg:"" optional:"" name:"range-id" help:"Fail if one of these ranges has a majority."`
+	AcceptDataLoss  bool     `required:"" xor:"mode" help:"Confirm that every storage node that does not run is lost for good, with the commits that only those nodes had."`
+	DryRun          bool     `required:"" xor:"mode" help:"Print the plan, and change nothing."`
+	SkipRestore     bool     `help:"Restore nothing from the backup. Databases without a surviving replica are lost, and those of several ranges are suspended."`
+	BackupStoreLost bool     `help:"Confirm that the cluster's backup store is lost for good, and that the storage nodes run with --backup-url none. Every recovered database is suspended."`
 	clientFlags
 }
 
 func (c *recoverRangesCommand) Run(ctx context.Context, client *adminapi.Client) error {
-	status, err := client.StartRecovery(ctx, adminapi.RecoverRequest{AcceptDataLoss: c.AcceptDataLoss, RangeIDs: c.RangeIDs, SkipRestore: c.SkipRestore, DryRun: c.DryRun})
+	status, err := client.StartRecovery(ctx, adminapi.RecoverRequest{
+		AcceptDataLoss: c.AcceptDataLoss, RangeIDs: c.RangeIDs, SkipRestore: c.SkipRestore, BackupStoreLost: c.BackupStoreLost, DryRun: c.DryRun,
+	})
 	if err != nil {
 		return err
 	}

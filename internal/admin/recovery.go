@@ -38,6 +38,7 @@ func (s *server) startPlan(ctx context.Context, request adminapi.RecoverRequest)
 	}
 	return s.Control.StartRecovery(ctx, control.RecoveryOptions{
 		RangeIDs: convertAll(request.RangeIDs, func(id uint64) kv.RangeID { return kv.RangeID(id) }), SkipsRestore: request.SkipRestore, IsDryRun: request.DryRun,
+		RequiresBackupStore: s.BackupStore.GetSetting().URL != "" && !request.BackupStoreLost,
 	})
 }
 

@@ -52,6 +52,8 @@ type RecoveryOptions struct {
 	RangeIDs []kv.RangeID
 	// SkipsRestore is recovery.Plan.SkipsRestore.
 	SkipsRestore bool
+	// RequiresBackupStore refuses a plan whose nodes run without a store. Otherwise that is refused only if a survivor has one.
+	RequiresBackupStore bool
 	// IsDryRun only computes the plan.
 	IsDryRun bool
 }
@@ -71,6 +73,8 @@ func (c *Client) StartRecovery(ctx context.Context, options RecoveryOptions) (*r
 				err = fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 			} else if err = checkPlanIsExpected(plan, survey, options.RangeIDs); err != nil {
 				return c.findRepeatedPlan(ctx, plan, options, err)
+			} else if err = survey.CheckBackupStores(plan, options.RequiresBackupStore); err != nil {
+				return nil, fmt.Errorf("%w: %w", ErrRecoveryRefused, err)
 			} else if err = c.preparePlan(ctx, members, plan, previous); err == nil && options.IsDryRun {
 				return plan, nil
 			} else if err == nil {

@@ -78,6 +78,17 @@ func (s *Survey) FindUnfinishedPlan() (newest *Plan) {
 	return newest
 }
 
+// CheckBackupStores fails if a node of plan would miss the tombstones of a backup store. Only a coordinator without a store suspends
+// the recovered databases, and one is chosen only if no survivor has a store.
+func (s *Survey) CheckBackupStores(plan *Plan, isRequired bool) error {
+	nodeIDs := slices.DeleteFunc(plan.ListActiveNodes(), func(nodeID kv.NodeID) bool { return s.Nodes[nodeID].HasBackupStore })
+	if len(nodeIDs) == 0 || !isRequired && !s.Nodes[plan.CoordinatorID].HasBackupStore {
+		return nil
+	}
+	return fmt.Errorf("the storage nodes %v ignore the cluster's backup store, and would return deleted databases; restart them with its --backup-url, "+
+		"or, if that store is lost for good, restart all storage nodes with --backup-url none and pass --backup-store-lost", nodeIDs)
+}
+
 type locatedCopy struct {
 	Copy
 	nodeID kv.NodeID

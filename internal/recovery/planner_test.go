@@ -186,3 +186,14 @@ func TestSourceIsTheLongestLogOfTheNewestGroup(t *testing.T) {
 		require.Equal(t, copies[1], source, name)
 	}
 }
+
+func TestPlanNeedsTheBackupStoreOnAllItsNodesOrOnNone(t *testing.T) {
+	plan := &Plan{CoordinatorID: 1, Steps: []Step{{NodeID: 2}}}
+	makeSurvey := func(coordinatorHasStore, sourceHasStore bool) *Survey {
+		return &Survey{Nodes: map[kv.NodeID]NodeSurvey{1: {HasBackupStore: coordinatorHasStore}, 2: {HasBackupStore: sourceHasStore}, 3: {}}}
+	}
+	require.NoError(t, makeSurvey(true, true).CheckBackupStores(plan, true))
+	require.NoError(t, makeSurvey(false, false).CheckBackupStores(plan, false))
+	require.ErrorContains(t, makeSurvey(true, false).CheckBackupStores(plan, false), "nodes [2] ignore")
+	require.ErrorContains(t, makeSurvey(false, false).CheckBackupStores(plan, true), "nodes [1 2] ignore")
+}

@@ -215,5 +215,5 @@ func (n *node) getBackupStore() *backup.Store {
 
 func (n *node) makeStoreError(action string, cause error) error {
 	return fmt.Errorf("node %d cannot %s; repair its access to the backup store, or, if that store is lost, "+
-		"restart it with --backup-url none, which returns the databases whose deletion it has missed; then repeat the command: %w", n.id, action, cause)
+		"restart all storage nodes with --backup-url none and pass --backup-store-lost, which suspends the recovered databases; then repeat the command: %w", n.id, action, cause)
 }

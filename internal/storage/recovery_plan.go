@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -167,6 +168,8 @@ func (n *node) drivePlan(ctx context.Context, plan *recovery.Plan) error {
 			return err
 		} else if err := n.recordLostNodes(ctx, plan.Version, plan.LostNodeIDs); err != nil {
 			return err
+		} else if err := n.checkBackupStores(ctx, members, plan); err != nil {
+			return err
 		} else if err := control.CallEachNode(ctx, n.endpoint, members, plan.ListActiveNodes(), control.ApplyRecoveryProcedure, plan.Version); err != nil {
 			return err
 		}
@@ -182,6 +185,19 @@ func (n *node) drivePlan(ctx context.Context, plan *recovery.Plan) error {
 		}
 	}
 	return n.publishSettings(ctx, clusterconfig.RecoveryState{Version: plan.Version, FinishedVersion: plan.Version, LostNodeIDs: plan.LostNodeIDs}.MakeSettings())
+}
+
+// checkBackupStores repeats the check of control.Client.StartRecovery, since a node of plan may have restarted with other flags.
+func (n *node) checkBackupStores(ctx context.Context, members []control.Node, plan *recovery.Plan) (err error) {
+	survey := recovery.Survey{Nodes: map[kv.NodeID]recovery.NodeSurvey{}}
+	for _, member := range members {
+		if !slices.Contains(plan.ListActiveNodes(), member.NodeID) {
+			continue
+		} else if survey.Nodes[member.NodeID], err = control.SurveyProcedure.CallNode(ctx, n.endpoint, member.Address, member.NodeID, control.None{}); err != nil {
+			return err
+		}
+	}
+	return survey.CheckBackupStores(plan, false)
 }
 
 func (n *node) loadRecoveryStatus() (status recovery.Status, _ error) {

@@ -31,6 +31,7 @@ const (
 var (
 	errNoSavedState = errors.New("it has several ranges, which may end at different commits, and no backup was restored")
 	errCorruptRows  = errors.New("a corrupt block of its only copy may have held some of its rows, and no backup was restored")
+	errNoTombstones = errors.New("without a backup store, it may have been deleted, or have outdated passwords")
 	errNoCopy       = errors.New("no intact copy of it survives, and no backup was restored")
 )
 
@@ -92,6 +93,11 @@ func (n *node) restoreDatabases(ctx context.Context, plan *recovery.Plan) (*reco
 			delete(r.reports, name)
 		}
 	}
+	if r.store == nil {
+		if err := r.suspendRecoveredDatabases(ctx); err != nil {
+			return nil, err
+		}
+	}
 	return &recovery.Report{
 		Databases:     slices.SortedFunc(maps.Values(r.reports), func(a, b recovery.DatabaseReport) int { return cmp.Compare(a.Name, b.Name) }),
 		BackupDefects: r.defects,
@@ -120,6 +126,24 @@ func (r *planRestorer) listCorruptNames(ctx context.Context) error {
 	}
 	slices.Sort(r.corruptNames)
 	return nil
+}
+
+// suspendRecoveredDatabases leaves it to the operator to tell which databases were deleted, since only the lost replicas recorded that.
+func (r *planRestorer) suspendRecoveredDatabases(ctx context.Context) error {
+	var names []string
+	for _, step := range r.plan.ListAllSteps() {
+		stepNames, err := r.client.ListDatabaseNames(ctx, step.Span.Intersect(keys.DatabasesSpan))
+		if err != nil {
+			return err
+		}
+		names = append(names, slices.DeleteFunc(stepNames, func(name string) bool { return r.findInconsistency(name) != nil })...)
+	}
+	group, groupContext := errgroup.WithContext(ctx)
+	group.SetLimit(maxConcurrentRestoreCount)
+	for _, name := range names {
+		group.Go(func() error { return r.suspendDatabase(groupContext, name, errNoTombstones) })
+	}
+	return group.Wait()
 }
 
 // findInconsistency returns the reason for which a database's surviving rows may be no prefix of its commits, or nil.

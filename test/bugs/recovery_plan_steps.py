@@ -30,6 +30,15 @@ def run_command(cluster, *arguments):
     return result.returncode
 
 
+def recover_without_store(cluster, *flags):
+    """Returns the report. The command exits with 1 if it suspends a database."""
+    def fetch_report():
+        run_command(cluster, "range", "recover", "--accept-data-loss", *flags)
+        status, report = cluster.call_admin("GET", "/v1/recovery")
+        return status == 200 and report["finished"] and report
+    return wait_until(fetch_report, 60, "the recovery")
+
+
 def connect_database(cluster, name):
     return cluster.connect(name, password=NEW_PASSWORD if name == "password" else PASSWORD)
 

@@ -8,10 +8,11 @@ import (
 
 // RecoverRequest confirms that the storage nodes which do not run are lost for good.
 type RecoverRequest struct {
-	AcceptDataLoss bool     `json:"accept_data_loss,omitempty" doc:"Required unless dry_run is set. Commits that only the lost replicas had are lost."`
-	RangeIDs       []uint64 `json:"range_ids,omitempty" doc:"The request fails if one of these ranges has a majority."`
-	SkipRestore    bool     `json:"skip_restore,omitempty" doc:"Restore nothing from the backup."`
-	DryRun         bool     `json:"dry_run,omitempty" doc:"Only compute the plan."`
+	AcceptDataLoss  bool     `json:"accept_data_loss,omitempty" doc:"Required unless dry_run is set. Commits that only the lost replicas had are lost."`
+	RangeIDs        []uint64 `json:"range_ids,omitempty" doc:"The request fails if one of these ranges has a majority."`
+	SkipRestore     bool     `json:"skip_restore,omitempty" doc:"Restore nothing from the backup."`
+	BackupStoreLost bool     `json:"backup_store_lost,omitempty" doc:"Allow storage nodes that ignore the cluster's backup store. Every recovered database is then suspended."`
+	DryRun          bool     `json:"dry_run,omitempty" doc:"Only compute the plan."`
 }
 
 // Recovery is a recovery's plan. Ranges, Databases and BackupDefects are empty until it has finished.

@@ -14,7 +14,7 @@ import os
 from backup_helpers import run_restore
 from cluster import IS_CONTROL, Cluster, run_case, wait_until
 from operator_steps import replace_flag, stop_node, wait_until_leaderless, wait_until_replicated
-from recovery_plan_steps import run_command, wait_until_restorable
+from recovery_plan_steps import recover_without_store, wait_until_restorable
 
 
 def check():
@@ -30,7 +30,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor, None if IS_CONTROL else replace_flag(survivor["command"], "--backup-url", "none"))
         wait_until_leaderless(cluster)
-        wait_until(lambda: run_command(cluster, "range", "recover", "--accept-data-loss", "--skip-restore") == 0, 60, "the recovery")
+        recover_without_store(cluster, "--skip-restore", "--backup-store-lost")
         is_confirmed = cluster.call_admin("DELETE", "/v1/databases/shop")[0] == 404
         stop_node(cluster, survivor)
         cluster.restart_node(survivor)

@@ -13,7 +13,7 @@ import os
 from backup_helpers import run_restore
 from cluster import IS_CONTROL, Cluster, run_case, wait_until
 from operator_steps import replace_flag, stop_node, wait_until_leaderless, wait_until_replicated
-from recovery_plan_steps import create_database, read_digest, run_command, wait_until_restorable
+from recovery_plan_steps import create_database, read_digest, recover_without_store, wait_until_restorable
 
 
 def check():
@@ -31,7 +31,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor, replace_flag(survivor["command"], "--backup-url", "none"))
         wait_until_leaderless(cluster)
-        wait_until(lambda: run_command(cluster, "range", "recover", "--accept-data-loss", "--skip-restore") == 0, 60, "the recovery")
+        recover_without_store(cluster, "--skip-restore", "--backup-store-lost")
         deletion_status = cluster.call_admin("DELETE", "/v1/databases/shop")[0]
         stop_node(cluster, survivor)
         cluster.restart_node(survivor)

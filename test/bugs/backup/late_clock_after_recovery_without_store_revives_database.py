@@ -14,7 +14,7 @@ from backup_helpers import run_restore
 from clock_offset import set_clock_offset
 from cluster import IS_CONTROL, Cluster, run_case, wait_until
 from operator_steps import replace_flag, stop_node, wait_until_leaderless, wait_until_replicated
-from recovery_plan_steps import run_command, wait_until_restorable
+from recovery_plan_steps import recover_without_store, wait_until_restorable
 
 SKEW_SECONDS = 120
 
@@ -32,7 +32,7 @@ def check():
             cluster.kill_node(node)
         cluster.restart_node(survivor, replace_flag(survivor["command"], "--backup-url", "none"))
         wait_until_leaderless(cluster)
-        wait_until(lambda: run_command(cluster, "range", "recover", "--accept-data-loss", "--skip-restore") == 0, 60, "the recovery")
+        recover_without_store(cluster, "--skip-restore", "--backup-store-lost")
         stop_node(cluster, survivor)
         cluster.restart_node(survivor)
         wait_until_restorable(cluster)

@@ -26,8 +26,11 @@ def check():
         wait_until_leaderless(cluster)
         wait_until(lambda: IS_CONTROL or get_status(cluster).get("corrupt_replica_count"), 60, "detection of the corruption")
         exit_status = run_command(cluster, "range", "recover", "--accept-data-loss", "--skip-restore")
-        if exit_status != (0 if IS_CONTROL else 1) or cluster.call_admin("GET", "/v1/databases/app")[0] != 200:
+        if exit_status != 1 or cluster.call_admin("GET", "/v1/databases/app")[0] != 200:
             return f"`range recover` exited with {exit_status}, and the database gets {cluster.call_admin('GET', '/v1/databases/app')[0]}"
+        reason = cluster.call_admin("GET", "/v1/recovery")[1]["databases"][0]["reason"]
+        if ("corrupt block" in reason) == IS_CONTROL:
+            return f"the report gives the reason {reason!r}"
         if (row_count := query_as_operator(cluster, "app", "SELECT count(*) FROM note")) < 0.9 * len(bodies):
             return f"the database has {row_count} of {len(bodies)} rows, although only one block is corrupt"
     return None
