@@ -63,7 +63,7 @@ bin/baltradb-%:
 # Needs golangci-lint 2 and ruff.
 lint:
 	golangci-lint run --build-tags clients ./...
-	ruff check --no-cache test
+	ruff check --no-cache test scripts
 
 # Writes a release archive and its checksum to dist/.
 dist: build

@@ -30,10 +30,12 @@ func (c *realCommand) runLocally(ctx context.Context) error {
 	}
 	defer os.RemoveAll(directory)
 	merge := mergeCommand{reportFlags: c.reportFlags}
+	var setupPaths []string
 	for index := range max(2, c.GeneratorCount) {
+		setupPaths = append(setupPaths, filepath.Join(directory, fmt.Sprint("setup-", index, ".json")))
 		merge.Files = append(merge.Files, filepath.Join(directory, fmt.Sprint(index, ".json")))
 	}
-	if err := runGenerators(ctx, merge.Files, "--step=setup"); err != nil {
+	if err := runGenerators(ctx, setupPaths, "--step=setup"); err != nil {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)

@@ -23,17 +23,18 @@ import (
 const generatorGCPercent = 800
 
 type workloadCommands struct {
-	Real       realCommand            `cmd:"" help:"Run the app mix, noisy tests and first queries together, and compare the results with the targets."`
-	NullServer nullServerCommand      `cmd:"" help:"Answer the first queries of the real test with the same round trips and no work."`
-	Fleet      fleetCommand           `cmd:"" help:"Run the app mix over many databases, with first queries to idle ones."`
-	Noisy      noisyCommand           `cmd:"" help:"Measure idle and steady tenants beside viral and runaway ones."`
-	Overload   overloadCommand        `cmd:"" help:"Measure pools that reconnect after errors through a load spike, a connection storm, a loss of nodes or a cold start."`
-	Volume     volumeCommand          `cmd:"" help:"Load databases of log-normal sizes, and measure a large one that goes viral beside them."`
-	Contention contentionCommand      `cmd:"" help:"Run the contended transactions of ORMs without retries, and count their failures."`
-	Wide       wideCommand            `cmd:"" help:"Time each feature against PostgreSQL, by input size and transport."`
-	Restore    restoreWorkloadCommand `cmd:"" help:"Time snapshots, restores, clones and creations from a template."`
-	Verify     verifyCommand          `cmd:"" help:"Record what clients send and receive, and check it against the guarantees."`
-	Merge      mergeCommand           `cmd:"" help:"Merge the JSON reports of simultaneous generators, or print or plot one."`
+	Real        realCommand            `cmd:"" set:"pools=growing" help:"Run the app mix, noisy tests and first queries together, and compare the results with the targets."`
+	NullServer  nullServerCommand      `cmd:"" help:"Answer the first queries of the real test with the same round trips and no work."`
+	ObjectStore objectStoreCommand     `cmd:"" help:"Serve S3 with the latency of a cloud's object store, for measurements."`
+	Fleet       fleetCommand           `cmd:"" help:"Run the app mix over many databases, with first queries to idle ones."`
+	Noisy       noisyCommand           `cmd:"" help:"Measure idle and steady tenants beside viral and runaway ones."`
+	Overload    overloadCommand        `cmd:"" help:"Measure pools that reconnect after errors through a load spike, a connection storm, a loss of nodes or a cold start."`
+	Volume      volumeCommand          `cmd:"" help:"Load databases of log-normal sizes, and measure a large one that goes viral beside them."`
+	Contention  contentionCommand      `cmd:"" help:"Run the contended transactions of ORMs without retries, and count their failures."`
+	Wide        wideCommand            `cmd:"" help:"Time each feature against PostgreSQL, by input size and transport."`
+	Restore     restoreWorkloadCommand `cmd:"" help:"Time snapshots, restores, clones and creations from a template."`
+	Verify      verifyCommand          `cmd:"" help:"Record what clients send and receive, and check it against the guarantees."`
+	Merge       mergeCommand           `cmd:"" help:"Merge the JSON reports of simultaneous generators, or print or plot one."`
 }
 
 // targetFlags choose the system under test.
@@ -102,7 +103,7 @@ func (f reportFlags) publish(result *report.Report) error {
 	writeStandardOutput := result.WriteTable
 	if f.JSON {
 		writeStandardOutput = writeJSON
-	} else if result.Workload == workload.RealWorkload {
+	} else if result.Workload == workload.RealWorkload && len(result.Phases) > 0 {
 		writeStandardOutput = func(output io.Writer) error { return workload.WriteRealSummary(output, result) }
 	}
 	err := errors.Join(writeStandardOutput(os.Stdout), writeFile(f.Output, writeJSON), writeFile(f.Plot, result.WriteSVG))

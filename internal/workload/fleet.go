@@ -30,7 +30,7 @@ const (
 
 // FleetOptions configure the app mix over many databases.
 type FleetOptions struct {
-	Step          string        `default:"all" enum:"all,setup,run,delete" json:"-" help:"One of setup (create and load the databases, replacing old ones), run, all (setup, then run), delete."`
+	Step          string        `default:"all" enum:"all,setup,run,delete" json:"-" help:"One of setup (create and load the databases, or resume that), run, all (setup, then run), delete."`
 	Prefix        string        `default:"fleet" json:"prefix" help:"Prefix of the databases' names."`
 	Databases     int           `default:"1000" json:"databases" help:"Number of databases, over all generators."`
 	ActivePercent float64       `default:"3" json:"active_percent" help:"Share of the databases that get the app mix. The others are idle."`
@@ -45,7 +45,7 @@ type FleetOptions struct {
 	RolloutRate   float64       `json:"rollout_rate" help:"Migrations per second of uniformly chosen databases, as when one is rolled out to all. Each has two schema changes."`
 	ChurnRate     float64       `default:"1" json:"churn_rate" help:"Databases per second to create, load, query and delete."`
 	ProbeRate     float64       `json:"probe_rate" help:"Bare TCP connections per second, which measure the network under the load."`
-	Connections   int           `json:"connections" placeholder:"N" help:"Limit on pooled connections. Default: one per active database, and 256."`
+	Connections   int           `json:"connections" placeholder:"N" help:"Limit on pooled connections, which are divided by traffic; a growing pool may always have 10. Default: one per active database, and 256."`
 	Warmup        time.Duration `default:"5s" json:"warmup_ns" help:"Length of the first phase."`
 	Duration      time.Duration `default:"30s" json:"duration_ns" help:"Length of the measured phase."`
 	Options
@@ -58,7 +58,7 @@ type fleet struct {
 	databaseCount, activeCount int
 }
 
-// RunFleet runs the fleet workload. The report is nil if the step measures nothing.
+// RunFleet runs the fleet workload. The step delete has no report.
 func RunFleet(ctx context.Context, environment Environment, options FleetOptions) (*report.Report, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
@@ -70,7 +70,8 @@ func RunFleet(ctx context.Context, environment Environment, options FleetOptions
 	case "delete":
 		return nil, cmp.Or(f.deleteDatabases(ctx, f.databaseCount, f.makeName), f.checkSkippedSteps())
 	case "setup":
-		return nil, cmp.Or(f.createDatabases(ctx), f.checkSkippedSteps())
+		err := f.createDatabases(ctx)
+		return f.recorder.Finish(), cmp.Or(err, f.checkSkippedSteps())
 	case "all":
 		if err := f.createDatabases(ctx); err != nil {
 			return nil, err
@@ -135,19 +136,18 @@ func makeIdleDefinition(name string) databaseDefinition {
 func (f *fleet) createDatabases(ctx context.Context) error {
 	startTime := time.Now()
 	err := f.forEach(ctx, "creating databases", f.databaseCount, func(ctx context.Context, index int) error {
-		name := f.makeName(index)
 		if index >= f.activeCount {
-			return f.createDatabase(ctx, makeIdleDefinition(name))
+			return f.loadDataset(ctx, f.makeName(index), nil, app.MinUserCount)
 		}
-		return f.createDatabase(ctx, databaseDefinition{
-			name: name, budget: makeBudget(activeRUPerSecond), scripts: app.NewDataset(name).MakeScripts(f.options.getUserCount(f.getNumber(index))),
-		})
+		return f.loadDataset(ctx, f.makeName(index), makeBudget(activeRUPerSecond), f.options.getUserCount(f.getNumber(index)))
+	})
+	f.recorder.SetSetup(report.Setup{
+		GeneratorIndex: f.GeneratorIndex, StartTime: startTime, EndTime: time.Now(),
+		DatabaseCount: int64(f.databaseCount) - f.skippedStepCount, ResumedCount: f.resumedCount.Load(), RetryCount: f.retryCount.Load(),
 	})
 	if err == nil {
 		seconds, createdCount := time.Since(startTime).Seconds(), int64(f.databaseCount)-f.skippedStepCount
-		note := fmt.Sprintf("created and loaded %d databases in %.1f s (%.0f/s)", createdCount, seconds, float64(createdCount)/seconds)
-		fmt.Fprintln(f.Progress, note)
-		f.recorder.AddNote("%s", note)
+		fmt.Fprintf(f.Progress, "created and loaded %d databases in %.1f s (%.0f/s)\n", createdCount, seconds, float64(createdCount)/seconds)
 	}
 	return err
 }
@@ -216,8 +216,12 @@ func (f *fleet) addAppMix(arrivals *stream) []*activeTenant {
 	tenants := make([]*activeTenant, f.activeCount)
 	for index := range tenants {
 		share := app.GetZipfShare(index, f.activeCount)
-		tenants[index] = f.newActiveTenant(f.makeName(index), index, min(poolSizeLimit, 1+int(share*float64(extraCount))))
-		for _, pooled := range tenants[index].pool {
+		poolSize := min(poolSizeLimit, 1+int(share*float64(extraCount)))
+		if f.Pools == growingPools {
+			poolSize = max(poolSize, minGrowingPoolLimit)
+		}
+		tenants[index] = f.newActiveTenant(f.makeName(index), index, poolSize)
+		for _, pooled := range tenants[index].pool.connections {
 			pooled.usesHTTP = f.options.PagesOver == "http"
 		}
 		f.addTenantQueue(arrivals, share, tenants[index], mix, details)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
@@ -36,7 +37,9 @@ type generator struct {
 	tasks []func(context.Context)
 	// skippedStepCount is the number of steps of forEach that failed in every attempt.
 	skippedStepCount int64
-	setupRetryDelay  time.Duration
+	// retryCount counts the repeated attempts of steps, and resumedCount the databases that loadDataset has kept.
+	retryCount, resumedCount atomic.Int64
+	setupRetryDelay          time.Duration
 	// streamStartTime is the start of the streams that are added from now on.
 	streamStartTime time.Duration
 	readyPath       string
@@ -269,6 +272,7 @@ func (g *generator) run(ctx context.Context) error {
 		g.startTime = g.startTime.Add(delay)
 		g.sleepUntil(ctx, 0)
 	}
+	g.recorder.SetStartTime(g.startTime)
 	var group sync.WaitGroup
 	for _, task := range append(g.tasks, g.measureCPU, g.printProgress) {
 		group.Go(func() { task(ctx) })

@@ -14,9 +14,7 @@ import (
 
 const (
 	// maxCandidateCount ends the search for names in a range that covers almost none of the key space.
-	maxCandidateCount = 50_000_000
-	// settleInterval covers two placement rounds.
-	settleInterval, maxSettleCount = 1100 * time.Millisecond, 10
+	maxCandidateCount, maxCandidateBatchSize = 50_000_000, 500_000
 	// loadInterval paces the loading of large databases below the rate at which a cluster isolates them.
 	loadInterval = 500 * time.Millisecond
 	// maxRunawayRowSize bounds the stored bytes of one row that a runaway is loaded with.
@@ -30,10 +28,11 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 	}
 	steadyEnd := viralCount + n.options.getOwnCount(n.options.Steady)
 	idleEnd := steadyEnd + n.options.getOwnCount(n.options.Idle)
+	// The initial splits of a new cluster would separate the test's databases.
+	if _, err := n.waitForPlacement(ctx, settleInterval, initialSplitTimeout); err != nil {
+		return err
+	}
 	err := n.retry(ctx, func(ctx context.Context) (err error) {
-		if err := n.waitForStableRanges(ctx); err != nil {
-			return err
-		}
 		n.names, err = n.chooseNames(ctx, idleEnd+n.options.getOwnCount(n.options.Runaways)*len(n.kinds))
 		return err
 	})
@@ -73,30 +72,17 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 	})
 }
 
-// waitForStableRanges waits until a new cluster has made its initial splits, which would separate the test's databases.
-func (n *noisy) waitForStableRanges(ctx context.Context) error {
-	for attempt, previousCount := 0, 0; n.cluster != nil && attempt < maxSettleCount; attempt++ {
-		status, err := n.cluster.Admin.GetStatus(ctx)
-		if err != nil || status.RangeCount == previousCount {
-			return err
-		}
-		previousCount = status.RangeCount
-		time.Sleep(settleInterval)
-	}
-	return nil
-}
-
 // chooseNames returns count names whose databases would all be in one range, in key order. A name's hash determines
 // its range, so it asks the cluster about candidates. All generators choose the range of one common name.
 func (n *noisy) chooseNames(ctx context.Context, count int) ([]string, error) {
 	var locations []adminapi.Location
-	for firstNumber := 0; len(locations) < count; firstNumber += adminapi.MaxLocateNameCount {
+	for firstNumber, batchSize := 0, adminapi.MaxLocateNameCount; len(locations) < count; batchSize = min(2*batchSize, maxCandidateBatchSize) {
 		if firstNumber > maxCandidateCount {
 			return nil, fmt.Errorf("only %d of %d names fall in the range of %q; choose another --prefix", len(locations), firstNumber, n.options.Prefix)
 		}
 		candidates := []string{n.options.Prefix}
-		for number := firstNumber; len(candidates) < adminapi.MaxLocateNameCount; number++ {
-			candidates = append(candidates, fmt.Sprintf("%s_%d_%d", n.options.Prefix, n.options.GeneratorIndex, number))
+		for ; len(candidates) < batchSize; firstNumber++ {
+			candidates = append(candidates, fmt.Sprintf("%s_%d_%d", n.options.Prefix, n.options.GeneratorIndex, firstNumber))
 		}
 		neighbors, err := n.findNeighbors(ctx, candidates)
 		if err != nil {
@@ -120,14 +106,7 @@ func (n *noisy) findNeighbors(ctx context.Context, names []string) (locations []
 		}
 		return locations, nil
 	}
-	for chunk := range slices.Chunk(names, adminapi.MaxLocateNameCount) {
-		chunkLocations, err := n.cluster.Admin.LocateDatabases(ctx, chunk)
-		if err != nil {
-			return nil, err
-		}
-		locations = append(locations, chunkLocations...)
-	}
-	return slices.DeleteFunc(locations, func(location adminapi.Location) bool { return location.RangeID != locations[0].RangeID }), nil
+	return n.cluster.FindNeighbors(ctx, names)
 }
 
 // readPacking returns how many of the test's databases share the range of the first, and the cluster's range count.

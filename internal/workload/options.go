@@ -24,6 +24,7 @@ type Options struct {
 	Seed             uint64        `default:"1" json:"seed" help:"Seed of arrival times, tenants, operations and keys."`
 	Timeout          time.Duration `default:"5s" json:"timeout_ns" help:"Limit on an operation's wait for a connection, and on its execution. A failed operation counts with at least this latency."`
 	Statements       string        `default:"mixed" enum:"mixed,prepared,unnamed" json:"statements" help:"One of prepared, unnamed, or mixed (half of the tenants each)."`
+	Pools            string        `default:"${pools=full}" enum:"full,growing" json:"pools" help:"One of full (all connections are open before the run) or growing (from one connection, on demand; an error closes a connection)."`
 	FirstQueryRate   float64       `default:"50" json:"first_query_rate" help:"First queries per second to idle databases: connect, authenticate, join."`
 	SetupConcurrency int           `default:"32" json:"-" help:"Databases to create and load at a time."`
 

@@ -25,6 +25,8 @@ const (
 const (
 	// The fault comes faultDelay into failoverPhase, when the CPU time has been sampled. That phase ends failoverDuration later.
 	faultDelay, failoverDuration = 2 * time.Second, 5 * time.Second
+	// Placement has settled once no range has changed for settledDuration.
+	settledDuration = 5 * time.Second
 	// realSizeSigma puts the largest of 36,000 databases at 400 times the median.
 	realSizeSigma = 1.5
 	// A viral tenant's pool sustains its rate up to a mean latency of targetLatency.
@@ -40,7 +42,7 @@ type RealOptions struct {
 	ActivePercent float64  `default:"3" json:"active_percent" help:"Share of the databases that get the app mix."`
 	MedianKB      int      `default:"500" json:"median_kb" help:"Median size of an active database. Sizes are log-normal, up to 200 MB."`
 	Rate          float64  `default:"1500" json:"rate" help:"App-mix operations per second."`
-	Connections   int      `default:"600" json:"connections" help:"Pooled connections of the app mix."`
+	Connections   int      `default:"600" json:"connections" help:"Limit on the pooled connections of the app mix, which are divided by traffic; a growing pool may always have 10."`
 	NullAddr      []string `json:"-" placeholder:"ADDR" help:"Addresses of \"workload null-server\" on query machines. They use TLS if the cluster does."`
 
 	Modes             []string `group:"Noisy tests" default:"reads,writes" json:"modes" help:"One noisy test in its own range for each entry, which is a mode of \"workload noisy\"."`
@@ -50,13 +52,14 @@ type RealOptions struct {
 	SteadyConnections int      `group:"Noisy tests" default:"10" json:"steady_connections" help:"Pool size of each steady database."`
 	RunawayRows       int      `group:"Noisy tests" default:"4000" json:"runaway_rows" help:"Rows in the table that each test's runaway scans, joins and sorts."`
 
-	Idle     time.Duration `group:"Phases" default:"5s" json:"idle_ns" help:"Time with first queries alone."`
-	Warmup   time.Duration `group:"Phases" default:"4s" json:"warmup_ns" help:"Time in which the app mix is not measured yet."`
-	Mix      time.Duration `group:"Phases" default:"10s" json:"mix_ns" help:"Time without viral or runaway traffic."`
-	Ramp     time.Duration `group:"Phases" default:"5s" json:"ramp_ns" help:"Time in which the viral databases reach their peak rate."`
-	Duration time.Duration `group:"Phases" default:"16s" json:"duration_ns" help:"Time at the full load."`
-	Failover time.Duration `group:"Phases" json:"failover_ns" help:"Then lose a failure domain for this long, which is at least 6s. With --step run, cause that yourself, 2 s into the phase."`
-	Headroom time.Duration `group:"Phases" json:"headroom_ns" help:"Then offer twice the full load for this long."`
+	SettleTimeout time.Duration `group:"Phases" default:"5m" json:"-" help:"Longest wait before the run until no range has split, merged or moved for 5 s."`
+	Idle          time.Duration `group:"Phases" default:"5s" json:"idle_ns" help:"Time with first queries alone."`
+	Warmup        time.Duration `group:"Phases" default:"4s" json:"warmup_ns" help:"Time in which the app mix is not measured yet."`
+	Mix           time.Duration `group:"Phases" default:"10s" json:"mix_ns" help:"Time without viral or runaway traffic."`
+	Ramp          time.Duration `group:"Phases" default:"5s" json:"ramp_ns" help:"Time in which the viral databases reach their peak rate."`
+	Duration      time.Duration `group:"Phases" default:"16s" json:"duration_ns" help:"Time at the full load."`
+	Failover      time.Duration `group:"Phases" json:"failover_ns" help:"Then lose a failure domain for this long, which is at least 6s. With --step run, cause that yourself, 2 s into the phase."`
+	Headroom      time.Duration `group:"Phases" json:"headroom_ns" help:"Then offer twice the full load for this long."`
 	Options
 }
 
@@ -108,7 +111,7 @@ func (o RealOptions) makeNoisyOptions(testIndex int, mode string) NoisyOptions {
 	o.GeneratorIndex, o.GeneratorCount = 0, 1
 	return NoisyOptions{
 		Prefix: fmt.Sprintf("%s_n%d", o.Prefix, testIndex), Steady: o.Steady, SteadyRate: 50, SteadyConnections: o.SteadyConnections,
-		Modes: []string{mode}, Viral: 1, ViralRate: o.ViralRate, Ramp: o.Ramp, Hold: o.Duration, ViralUsers: 200,
+		Modes: []string{mode}, Viral: 1, ViralRate: o.ViralRate, Ramp: o.Ramp, Hold: o.Duration, ViralUsers: 200, DefaultViralBudget: true,
 		ViralConnections: min(max(int(o.ViralRate*targetLatency.Seconds()), defaultMaxPoolSize), maxPoolSize),
 		Runaways:         1, RunawayKinds: []string{"queries"}, RunawayRows: o.RunawayRows, RunawayConnections: 4, RunawayRetryDelay: 10 * time.Millisecond,
 		Options: o.Options,
@@ -135,7 +138,7 @@ func newRealTest(environment Environment, options RealOptions) (*realTest, error
 	return &realTest{newFleet(g, fleetOptions), options}, nil
 }
 
-// RunReal runs one generator's part of a step, which is setup, run or delete. The report is nil if the step measures nothing.
+// RunReal runs one generator's part of a step, which is setup, run or delete. Generator 0 has no part in setup and delete, and delete has no report.
 func RunReal(ctx context.Context, environment Environment, step string, options RealOptions) (*report.Report, error) {
 	r, err := newRealTest(environment, options)
 	var result *report.Report
@@ -145,15 +148,32 @@ func RunReal(ctx context.Context, environment Environment, step string, options 
 	case step != "run":
 		r.fleet.options.Step = step
 		return RunFleet(ctx, environment, r.fleet.options)
-	case options.GeneratorIndex == 0:
+	}
+	if err = r.waitUntilSettled(ctx); err != nil {
+		return nil, err
+	} else if options.GeneratorIndex == 0 {
 		result, err = r.measureFirstQueries(ctx)
-	default:
+	} else {
 		result, err = r.measureLoad(ctx)
 	}
 	if result != nil {
 		compactReport(result)
 	}
 	return result, err
+}
+
+// waitUntilSettled keeps the splits and moves that follow a setup out of the run, and out of the choice of the noisy tests' ranges.
+func (r *realTest) waitUntilSettled(ctx context.Context) error {
+	startTime := time.Now()
+	isStable, err := r.waitForPlacement(ctx, settledDuration, r.options.SettleTimeout)
+	switch {
+	case r.options.GeneratorIndex != 0 || r.options.SettleTimeout == 0:
+	case isStable:
+		r.recorder.AddNote("placement had been stable for %v after a wait of %.0f s", settledDuration, time.Since(startTime).Seconds())
+	default:
+		r.recorder.AddNote("warning: placement did not settle within --settle-timeout %v", r.options.SettleTimeout)
+	}
+	return err
 }
 
 // addPhases returns the start of each phase by name.

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/workload/app"
 	"github.com/baltra/baltradb/internal/workload/client"
@@ -62,31 +65,44 @@ func runNullQuery(_ app.Dataset, connection *client.Connection, _ *rand.Rand) er
 
 // prepareNeighbors returns the idle databases in the noisy tests' ranges, in random order. It creates those that the fleet lacks.
 func (r *realTest) prepareNeighbors(ctx context.Context, idleNames []string) (names, createdNames []string, err error) {
-	for testIndex, mode := range r.options.Modes {
-		n, err := newNoisy(r.generator, r.options.makeNoisyOptions(testIndex, mode))
-		if err != nil {
-			return nil, nil, err
-		}
-		// The names differ from those of the test's load generator.
-		n.options.GeneratorIndex = 1
-		locations, err := n.findNeighbors(ctx, append([]string{n.options.Prefix}, idleNames...))
-		if err != nil {
-			return nil, nil, err
-		}
-		for _, location := range locations[1:] {
-			names = append(names, location.Name)
-		}
-		missingNames, err := n.chooseNames(ctx, max(0, r.options.Neighbors-len(locations[1:])))
-		if err != nil {
-			return nil, nil, err
-		}
-		createdNames = append(createdNames, missingNames...)
+	existingByTest, missingByTest := make([][]string, len(r.options.Modes)), make([][]string, len(r.options.Modes))
+	var group errgroup.Group
+	for testIndex := range r.options.Modes {
+		group.Go(func() error {
+			return r.retry(ctx, func(ctx context.Context) (err error) {
+				existingByTest[testIndex], missingByTest[testIndex], err = r.chooseNeighbors(ctx, testIndex, idleNames)
+				return err
+			})
+		})
 	}
-	names = append(names, createdNames...)
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	createdNames = slices.Concat(missingByTest...)
+	names = append(slices.Concat(existingByTest...), createdNames...)
 	r.newRandom().Shuffle(len(names), func(left, right int) { names[left], names[right] = names[right], names[left] })
 	return names, createdNames, r.forEach(ctx, "creating neighbors", len(createdNames), func(ctx context.Context, index int) error {
-		return r.createDatabase(ctx, makeIdleDefinition(createdNames[index]))
+		return r.loadDataset(ctx, createdNames[index], nil, app.MinUserCount)
 	})
+}
+
+// chooseNeighbors returns those of idleNames that are in a noisy test's range, and names for the databases that it lacks.
+func (r *realTest) chooseNeighbors(ctx context.Context, testIndex int, idleNames []string) (existingNames, missingNames []string, err error) {
+	n, err := newNoisy(r.generator, r.options.makeNoisyOptions(testIndex, r.options.Modes[testIndex]))
+	if err != nil {
+		return nil, nil, err
+	}
+	// The names differ from those of the test's load generator.
+	n.options.GeneratorIndex = 1
+	locations, err := n.findNeighbors(ctx, append([]string{n.options.Prefix}, idleNames...))
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, location := range locations[1:] {
+		existingNames = append(existingNames, location.Name)
+	}
+	missingNames, err = n.chooseNames(ctx, max(0, r.options.Neighbors-len(existingNames)))
+	return existingNames, missingNames, err
 }
 
 // recordConcentration tells a stall or a slow node from a tail that is everywhere.

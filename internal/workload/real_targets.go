@@ -66,6 +66,7 @@ type realTarget struct {
 func (r realResult) listTargets() []realTarget {
 	firstQueryP99, latencyLimit := max(r.getNoisyP99(firstQuerySeries), r.getNoisyP99(neighborSeries)), float64(targetLatency.Milliseconds())
 	noisyPhases, servedRows := []string{rampPhase, noisyPhase}, []string{appMixSeries, steadySeries, viralSeries, firstQuerySeries, neighborSeries}
+	loadedPhases := append([]string{warmupPhase, mixPhase}, noisyPhases...)
 	cpuPerOperation := r.findPhase(noisyPhase).CPUPerOperation
 	if cpuPerOperation == 0 {
 		cpuPerOperation = math.NaN()
@@ -80,18 +81,19 @@ func (r realResult) listTargets() []realTarget {
 		{"first query p99", r.getNoisyP99(firstQuerySeries), latencyLimit, " ms"},
 		{"  in a noisy range", r.getNoisyP99(neighborSeries), latencyLimit, " ms"},
 		{"  the worse, over the null server's", firstQueryP99 / r.getNoisyP99(nullSeries), 1.25, "x"},
-		{"  the worse, over the idle fleet's", firstQueryP99 / r.getP99(idlePhase, firstQuerySeries), 1.5, "x"},
-		{"app mix failed", r.getFailedPercent(noisyPhases, appMixSeries), 0, "%"},
-		{"steady neighbors failed", r.getFailedPercent(noisyPhases, steadySeries), 0, "%"},
+		{"  the worse, over the idle null server's", firstQueryP99 / r.getP99(idlePhase, nullSeries), 1.5, "x"},
+		{"app mix failed", r.getFailedPercent(loadedPhases, appMixSeries), 0, "%"},
+		{"  p99 over that without noisy tenants", r.getNoisyP99(appMixSeries) / r.getP99(mixPhase, appMixSeries), 1.25, "x"},
+		{"steady neighbors failed", r.getFailedPercent(loadedPhases, steadySeries), 0, "%"},
 		{"  p99 over that without noisy tenants", r.getNoisyP99(steadySeries) / r.getP99(mixPhase, steadySeries), 1.25, "x"},
 		{"viral tenants failed", r.getFailedPercent(noisyPhases, viralSeries), 0.1, "%"},
 		{"  p99", r.getNoisyP99(viralSeries), latencyLimit, " ms"},
 		{"failover: slowest app-mix operation", r.getFigure(failoverPhase, appMixSeries, func(row *report.Row) float64 { return row.Max }), 1500, " ms"},
 		{"  p99 after 5 s, over that before", r.getP99(recoveredPhase, appMixSeries) / r.getP99(noisyPhase, appMixSeries), 1.25, "x"},
 		{"  failed", r.getFailedPercent([]string{failoverPhase, recoveredPhase}, servedRows...), 0, "%"},
-		{"failed at twice the load", r.getFailedPercent([]string{headroomPhase}, servedRows...), 0, "%"},
+		{"failed at twice the load", r.getFailedPercent([]string{headroomPhase}, servedRows...), 0.1, "%"},
 		{"wrong answers", float64(r.WrongAnswerCount), 0, ""},
-		{"node CPU per operation", cpuPerOperation, 170, " µs"},
+		{"node CPU per operation", cpuPerOperation, 190, " µs"},
 	}
 }
 

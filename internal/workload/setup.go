@@ -5,12 +5,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/sqlstate"
 	"github.com/baltra/baltradb/internal/workload/app"
 	"github.com/baltra/baltradb/internal/workload/client"
 )
@@ -85,6 +88,7 @@ func (g *generator) retry(ctx context.Context, step func(context.Context) error)
 		if err == nil || ctx.Err() != nil || attempt == setupAttemptCount || errors.Is(err, app.ErrWrongAnswer) {
 			return err
 		}
+		g.retryCount.Add(1)
 		fmt.Fprintf(g.Progress, "retrying after: %v\n", err)
 		g.recorder.AddFailure("setup", classifyError(err))
 		time.Sleep(g.setupRetryDelay)
@@ -112,15 +116,47 @@ func (g *generator) createDatabase(ctx context.Context, definition databaseDefin
 		return fmt.Errorf("creating %s: %w", definition.name, err)
 	}
 	return g.withConnection(ctx, definition.name, func(connection *client.Connection) error {
-		for _, script := range definition.scripts {
-			connection.SetDeadline(time.Now().Add(setupTimeout))
-			if err := connection.Execute(script); err != nil || errors.Is(ctx.Err(), context.Canceled) {
-				return cmp.Or(err, ctx.Err())
-			}
-			time.Sleep(definition.scriptInterval)
-		}
-		return nil
+		return runScripts(ctx, connection, slices.Values(definition.scripts), definition.scriptInterval)
 	})
+}
+
+func runScripts(ctx context.Context, connection *client.Connection, scripts iter.Seq[string], interval time.Duration) error {
+	for script := range scripts {
+		connection.SetDeadline(time.Now().Add(setupTimeout))
+		if err := connection.Execute(script); err != nil || errors.Is(ctx.Err(), context.Canceled) {
+			return cmp.Or(err, ctx.Err())
+		}
+		time.Sleep(interval)
+	}
+	return nil
+}
+
+// loadDataset creates a database with userCount users. It continues the load of an existing one, and replaces one with more users
+// or another password.
+func (g *generator) loadDataset(ctx context.Context, name string, budget *adminapi.BudgetUpdate, userCount int) error {
+	err := g.Target.CreateDatabase(ctx, name, budget)
+	exists := errors.Is(err, client.ErrDatabaseExists)
+	if cluster, isCluster := g.Target.(*client.Cluster); isCluster && exists && budget != nil {
+		_, err = cluster.Admin.UpdateDatabase(ctx, name, adminapi.DatabaseSettings{Budget: budget})
+	}
+	if err != nil && !errors.Is(err, client.ErrDatabaseExists) {
+		return fmt.Errorf("creating %s: %w", name, err)
+	}
+	dataset, loadedCount := app.NewDataset(name), 0
+	err = g.withConnection(ctx, name, func(connection *client.Connection) (err error) {
+		if exists {
+			if loadedCount, err = app.CountLoadedUsers(connection); err != nil {
+				return err
+			}
+		}
+		return runScripts(ctx, connection, dataset.IterateScripts(loadedCount, userCount), 0)
+	})
+	if loadedCount > userCount || exists && client.GetSQLState(err) == sqlstate.InvalidPassword {
+		return g.createDatabase(ctx, databaseDefinition{name: name, budget: budget, scripts: dataset.MakeScripts(userCount)})
+	} else if err == nil && loadedCount > 0 {
+		g.resumedCount.Add(1)
+	}
+	return err
 }
 
 func (g *generator) deleteDatabases(ctx context.Context, count int, getName func(int) string) error {

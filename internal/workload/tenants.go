@@ -21,61 +21,24 @@ const (
 
 var errNotOpened = errors.New("database could not be read before the run")
 
-// pooledConnection is one connection of an app's pool. It reconnects after a failure.
-type pooledConnection struct {
-	target                           client.Target
-	name                             string
-	usesPreparedStatements, usesHTTP bool
-	connection                       *client.Connection
-}
-
-// use runs operation, which must end within timeout.
-func (p *pooledConnection) use(ctx context.Context, timeout time.Duration, operation func(*client.Connection) error) error {
-	deadline := time.Now().Add(timeout)
-	if p.connection == nil || p.connection.IsClosed() {
-		ctx, cancel := context.WithDeadline(ctx, deadline)
-		defer cancel()
-		connection, err := p.target.Connect(ctx, p.name)
-		if err != nil {
-			return addDatabaseName(p.name, err)
-		}
-		p.connection, connection.UsesPreparedStatements = connection, p.usesPreparedStatements
-		if p.usesHTTP {
-			cluster := p.target.(*client.Cluster)
-			connection.UseHTTP(cluster.HTTPEndpoints[rand.IntN(len(cluster.HTTPEndpoints))], cluster.MakeConfig(p.name), timeout)
-		}
-	}
-	p.connection.SetDeadline(deadline)
-	return addDatabaseName(p.name, operation(p.connection))
-}
-
-func (p *pooledConnection) close() {
-	if p.connection != nil {
-		p.connection.Close()
-	}
-}
-
 // activeTenant is a database under load, with its pool.
 type activeTenant struct {
 	name string
-	pool []*pooledConnection
+	pool *connectionPool
 	// state is nil if the database could not be read. Its operations then fail.
 	state *app.Tenant
 }
 
 func (g *generator) newActiveTenant(name string, tenantIndex, connectionCount int) *activeTenant {
-	tenant := &activeTenant{name: name}
-	for range connectionCount {
-		tenant.pool = append(tenant.pool, &pooledConnection{target: g.Target, name: name, usesPreparedStatements: g.usesPreparedStatements(tenantIndex)})
-	}
-	return tenant
+	template := pooledConnection{target: g.Target, name: name, usesPreparedStatements: g.usesPreparedStatements(tenantIndex)}
+	return &activeTenant{name: name, pool: newConnectionPool(template, connectionCount, g.Pools == growingPools)}
 }
 
-// openTenants reads the tenants' counters and fills their pools.
+// openTenants reads the tenants' counters and opens the initial connections of their pools.
 func (g *generator) openTenants(ctx context.Context, tenants []*activeTenant) error {
 	var connections []*pooledConnection
 	for _, tenant := range tenants {
-		connections = append(connections, tenant.pool...)
+		connections = append(connections, tenant.pool.listInitialConnections()...)
 	}
 	if err := g.forEach(ctx, "connecting to active databases", len(connections), func(ctx context.Context, index int) error {
 		return connections[index].use(ctx, setupTimeout, func(*client.Connection) error { return nil })
@@ -84,7 +47,7 @@ func (g *generator) openTenants(ctx context.Context, tenants []*activeTenant) er
 	}
 	return g.forEach(ctx, "reading active databases", len(tenants), func(ctx context.Context, index int) error {
 		tenant := tenants[index]
-		return tenant.pool[0].use(ctx, setupTimeout, func(connection *client.Connection) (err error) {
+		return tenant.pool.connections[0].use(ctx, setupTimeout, func(connection *client.Connection) (err error) {
 			tenant.state, err = app.OpenTenant(connection, tenant.name)
 			return err
 		})
@@ -97,7 +60,7 @@ func (g *generator) verifyTenants(ctx context.Context, tenants []*activeTenant) 
 		if tenants[index].state == nil {
 			return nil
 		}
-		err := tenants[index].pool[0].use(ctx, setupTimeout, tenants[index].state.Verify)
+		err := tenants[index].pool.connections[0].use(ctx, setupTimeout, tenants[index].state.Verify)
 		if errors.Is(err, app.ErrWrongAnswer) {
 			g.recorder.AddFailure("final check", classifyError(err))
 			return nil
@@ -108,7 +71,7 @@ func (g *generator) verifyTenants(ctx context.Context, tenants []*activeTenant) 
 
 func closeTenants(tenants []*activeTenant) {
 	for _, tenant := range tenants {
-		for _, pooled := range tenant.pool {
+		for _, pooled := range tenant.pool.connections {
 			pooled.close()
 		}
 	}
@@ -116,9 +79,9 @@ func closeTenants(tenants []*activeTenant) {
 
 // addTenantQueue makes a tenant's pool run mix for share of a stream's arrivals. details is nil, or parallel to mix.
 func (g *generator) addTenantQueue(arrivals *stream, share float64, tenant *activeTenant, mix app.Mix, details []*report.Series) {
-	executors := make([]executor, len(tenant.pool))
-	for poolIndex, pooled := range tenant.pool {
-		executors[poolIndex] = func(ctx context.Context, random *rand.Rand) (detail *report.Series, err error) {
+	executors := make([]executor, len(tenant.pool.connections))
+	for workerIndex := range executors {
+		executors[workerIndex] = func(ctx context.Context, random *rand.Rand) (detail *report.Series, err error) {
 			index := mix.PickIndex(random)
 			if details != nil {
 				detail = details[index]
@@ -126,7 +89,7 @@ func (g *generator) addTenantQueue(arrivals *stream, share float64, tenant *acti
 			if tenant.state == nil {
 				return detail, addDatabaseName(tenant.name, errNotOpened)
 			}
-			return detail, pooled.use(ctx, g.Timeout, func(connection *client.Connection) error {
+			return detail, tenant.pool.use(ctx, workerIndex, g.Timeout, func(connection *client.Connection) error {
 				return mix[index].Run(tenant.state, connection, random)
 			})
 		}

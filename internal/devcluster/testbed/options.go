@@ -25,6 +25,7 @@ type ClusterOptions struct {
 	DevFlag        []string      `sep:"none" placeholder:"--FLAG=VALUE" help:"Further flag for \"baltradb dev\"; repeatable."`
 	KeepDir        string        `type:"path" placeholder:"DIR" help:"Keep the cluster's data and logs in this directory. Default: a temporary one."`
 	RoundTrip      time.Duration `group:"Network" default:"3ms" help:"Delay that is added to each round trip with a storage node."`
+	StoreDelay     time.Duration `group:"Network" default:"${store_delay=0s}" help:"Time of a PUT in the backup store, which is in the testbed's memory. With 0s, the store is a directory, which --keep-dir keeps."`
 	NetworkThreads int           `group:"Network" default:"${network_threads=3}" help:"Threads that forward packets."`
 }
 
@@ -42,6 +43,8 @@ func (o Options) validate() error {
 	switch {
 	case o.RoundTrip < 0 || o.RoundTrip > time.Second:
 		return fmt.Errorf("--round-trip is %v, expected 0s to 1s", o.RoundTrip)
+	case o.StoreDelay < 0:
+		return fmt.Errorf("--store-delay is %v, expected at least 0s", o.StoreDelay)
 	case o.NetworkThreads < 1:
 		return fmt.Errorf("--network-threads is %d, expected at least 1", o.NetworkThreads)
 	case o.BrokenNodes < 0 || o.BrokenNodes > o.StorageNodes:

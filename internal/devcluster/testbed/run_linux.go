@@ -17,7 +17,7 @@ import (
 	"github.com/baltra/baltradb/internal/devcluster"
 )
 
-const manifestPollInterval = 100 * time.Millisecond
+const manifestPollInterval, objectStorePort = 100 * time.Millisecond, basePort - 1
 
 // Run starts the cluster, runs the command, and stops the cluster. It changes routes only in a network namespace that has
 // no active interface, so it first repeats the process's own command line in a new one.
@@ -49,6 +49,11 @@ func Run(ctx context.Context, options Options) error {
 	if err := startNetwork(options, filter, cancel); err != nil {
 		return err
 	}
+	if options.StoreDelay > 0 {
+		if err := startObjectStore(ctx, executable, options.StoreDelay, cancel); err != nil {
+			return err
+		}
+	}
 	stopCluster, err := startCluster(ctx, options, dataDirectory)
 	if err != nil {
 		return err
@@ -72,6 +77,23 @@ func makeCommand(ctx context.Context, name string, arguments ...string) *exec.Cm
 	command.Cancel = func() error { return command.Process.Signal(syscall.SIGTERM) }
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
 	return command
+}
+
+// startObjectStore puts the backup URL and its credentials in the environment, for the nodes and the command. The store has its
+// own process, so that its work does not delay packets. The nodes repeat their requests until it listens.
+func startObjectStore(ctx context.Context, executable string, putDelay time.Duration, fail func(error)) error {
+	address := fmt.Sprint("127.0.0.1:", objectStorePort)
+	for name, value := range map[string]string{
+		"BALTRADB_BACKUP_URL": "s3://backup?region=us-east-1&use_path_style=true&endpoint=http://" + address,
+		"AWS_ACCESS_KEY_ID":   "testbed", "AWS_SECRET_ACCESS_KEY": "testbed", "AWS_EC2_METADATA_DISABLED": "true",
+	} {
+		if err := os.Setenv(name, value); err != nil {
+			return err
+		}
+	}
+	command := makeCommand(ctx, executable, "workload", "object-store", "--listen", address, "--put-delay", putDelay.String())
+	go func() { fail(fmt.Errorf("the object store has ended: %w", cmp.Or(command.Run(), context.Canceled))) }()
+	return nil
 }
 
 // startCluster runs `baltradb dev` until it serves.

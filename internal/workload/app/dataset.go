@@ -7,11 +7,16 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash/fnv"
+	"iter"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/google/uuid"
+
+	"github.com/baltra/baltradb/internal/sqlstate"
+	"github.com/baltra/baltradb/internal/workload/client"
 )
 
 const (
@@ -91,13 +96,32 @@ func NewDataset(name string) Dataset {
 
 // MakeScripts returns the transactions that create the schema and userCount users, with their posts and comments.
 func (d Dataset) MakeScripts(userCount int) []string {
-	var scripts []string
-	usersPerScript := min(max(userCount/scriptCount, minUsersPerScript), maxUsersPerScript)
-	for firstUser := 0; firstUser < userCount; firstUser += usersPerScript {
-		scripts = append(scripts, d.makeInserts(firstUser, min(userCount, firstUser+usersPerScript)))
+	return slices.Collect(d.IterateScripts(0, userCount))
+}
+
+// IterateScripts yields the transactions that remain once loadedCount of userCount users exist.
+func (d Dataset) IterateScripts(loadedCount, userCount int) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		usersPerScript := min(max(userCount/scriptCount, minUsersPerScript), maxUsersPerScript)
+		for firstUser := loadedCount; firstUser < userCount; firstUser += usersPerScript {
+			script := d.makeInserts(firstUser, min(userCount, firstUser+usersPerScript))
+			if firstUser == 0 {
+				script = d.makeSchema() + script
+			}
+			if !yield(script) {
+				return
+			}
+		}
 	}
-	scripts[0] = d.makeSchema() + scripts[0]
-	return scripts
+}
+
+// CountLoadedUsers returns the loadedCount of IterateScripts.
+func CountLoadedUsers(connection *client.Connection) (int, error) {
+	counts, err := queryIntegersByKey(connection, "SELECT 0, count(*) FROM users")
+	if client.GetSQLState(err) == sqlstate.UndefinedTable {
+		return 0, nil
+	}
+	return int(counts["0"]), err
 }
 
 func (d Dataset) makeSchema() string {

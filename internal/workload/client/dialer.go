@@ -59,7 +59,15 @@ func (d *Dialer) ConnectWebSocket(ctx context.Context, nodeIndex int) (*Connecti
 
 // Connect connects through the SQL port of the query node at nodeIndex. The connection has the deadline of ctx.
 func (d *Dialer) Connect(ctx context.Context, nodeIndex int) (*Connection, error) {
-	config := d.cluster.configs[nodeIndex]
+	return d.connectWithTemplate(ctx, *d.cluster.configs[nodeIndex])
+}
+
+// ConnectToEntryPoint connects to the address that Cluster.Connect would choose.
+func (d *Dialer) ConnectToEntryPoint(ctx context.Context) (*Connection, error) {
+	return d.cluster.connectToEntryPoint(ctx, d.name, func(config pgconn.Config) (*Connection, error) { return d.connectWithTemplate(ctx, config) })
+}
+
+func (d *Dialer) connectWithTemplate(ctx context.Context, config pgconn.Config) (*Connection, error) {
 	network, address := pgconn.NetworkAddress(config.Host, config.Port)
 	socket, err := d.dialSocket(ctx, network, address)
 	if err != nil {

@@ -125,20 +125,9 @@ func (c *Cluster) DeleteDatabase(ctx context.Context, name string) error {
 	return nil
 }
 
-// Connect implements Target. Like a load balancer, it takes the query nodes in turn and skips those that refuse the
-// TCP connection.
+// Connect implements Target.
 func (c *Cluster) Connect(ctx context.Context, name string) (*Connection, error) {
-	if c.steering.Balancer != "" {
-		return c.connectToBalancer(ctx, name)
-	}
-	firstIndex := c.ChooseNode(name)
-	for attempt := 1; ; attempt++ {
-		connection, err := c.ConnectToNode(ctx, (firstIndex+attempt-1)%len(c.configs), name)
-		networkError, ok := errors.AsType[*net.OpError](err)
-		if !ok || networkError.Op != "dial" || attempt == len(c.configs) {
-			return connection, err
-		}
-	}
+	return c.connectToEntryPoint(ctx, name, func(config pgconn.Config) (*Connection, error) { return c.connectWithTemplate(ctx, config, name) })
 }
 
 // ConnectToNode connects through the query node at nodeIndex of the SQL addresses.

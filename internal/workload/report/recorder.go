@@ -148,6 +148,20 @@ func (r *Recorder) AddFailure(source string, failure Failure) {
 	}
 }
 
+// SetStartTime sets the start of the first phase.
+func (r *Recorder) SetStartTime(startTime time.Time) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.StartTime = startTime
+}
+
+// SetSetup records this generator's setup.
+func (r *Recorder) SetSetup(setup Setup) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.report.Setups = []Setup{setup}
+}
+
 // AddNote adds a finding that is not a latency.
 func (r *Recorder) AddNote(format string, arguments ...any) {
 	r.mutex.Lock()

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"time"
 )
 
 const (
@@ -22,10 +23,13 @@ type Report struct {
 	Workload      string `json:"workload"`
 	Target        string `json:"target"`
 	// Parameters are the settings of the first generator.
-	Parameters       any      `json:"parameters"`
-	GeneratorCount   int      `json:"generator_count"`
-	WrongAnswerCount int64    `json:"wrong_answer_count"`
-	WrongAnswers     []string `json:"wrong_answers,omitempty"`
+	Parameters     any `json:"parameters"`
+	GeneratorCount int `json:"generator_count"`
+	// StartTime is the start of the first phase.
+	StartTime        time.Time `json:"start_time,omitzero"`
+	Setups           []Setup   `json:"setups,omitempty"`
+	WrongAnswerCount int64     `json:"wrong_answer_count"`
+	WrongAnswers     []string  `json:"wrong_answers,omitempty"`
 	// ErrorExamples holds the first message of each cause.
 	ErrorExamples map[string]string `json:"error_examples,omitempty"`
 	Notes         []string          `json:"notes,omitempty"`
@@ -106,6 +110,7 @@ func (r *Report) Merge(other *Report) error {
 		return errors.New("the reports differ in workload, target or phases")
 	}
 	r.GeneratorCount += other.GeneratorCount
+	r.Setups = append(r.Setups, other.Setups...)
 	r.WrongAnswerCount += other.WrongAnswerCount
 	r.WrongAnswers = append(r.WrongAnswers, other.WrongAnswers...)
 	r.WrongAnswers = r.WrongAnswers[:min(len(r.WrongAnswers), maxWrongAnswerExampleCount)]

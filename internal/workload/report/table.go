@@ -19,6 +19,7 @@ func (r *Report) WriteTable(output io.Writer) error {
 		r.writeWorstSeconds(writer, phase)
 	}
 	fmt.Fprintln(writer)
+	writeSetups(writer, r.Setups)
 	for _, note := range r.Notes {
 		fmt.Fprintln(writer, note)
 	}
