@@ -25,6 +25,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [The cost of a single-row update](single-row-update.md)
 - [Small updates of wide rows](wide-row-updates.md)
 - [One database's inserts on all of its leader's cores](parallel-inserts.md)
+- [No request waits behind another's disk read](disk-reads.md)
 - [Bulk writes: intents in chunks, resolved after the reply](bulk-writes.md)
 
 ## Storage and replication

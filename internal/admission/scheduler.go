@@ -119,9 +119,6 @@ func (s *Scheduler) resize() {
 // getSlotCount returns how many of processorCount processors long work may use at a time.
 func getSlotCount(processorCount int) int { return max(1, processorCount*3/4) }
 
-// maxSlotTime is how long a task keeps its slot before it competes for it again.
-const maxSlotTime = 5 * time.Millisecond
-
 // Submit runs task in a slot. The task must not block, and should end within a few time slices.
 func (s *Scheduler) Submit(share *Share, task func()) { s.SubmitPaced(share, func(*Pacer) { task() }) }
 
@@ -130,18 +127,9 @@ func (s *Scheduler) SubmitPaced(share *Share, task func(*Pacer)) {
 	s.acquire(share, func() {
 		s.clock.AfterFunc(0, func() {
 			s.yield()
-			start := s.clock.Now()
-			task(&Pacer{yield: func() {
-				// A simulated clock stands still during a task, which therefore never blocks.
-				if elapsed := s.clock.Now() - start; elapsed > maxSlotTime {
-					granted := make(chan struct{})
-					s.transferSlot(share, elapsed, func() { close(granted) })
-					<-granted
-					start = s.clock.Now()
-				}
-				s.yield()
-			}})
-			s.release(share, s.clock.Now()-start)
+			slot := &pacedSlot{scheduler: s, share: share, isHeld: true, grantedAt: s.clock.Now()}
+			task(&Pacer{slot: slot})
+			slot.release()
 		})
 	})
 }

@@ -88,8 +88,8 @@ func Yield() {
 // Pacer makes work that has no meter yield after each time slice. The zero value is ready for use, and a nil Pacer
 // does nothing. It is not safe for concurrent use.
 type Pacer struct {
-	// yield replaces Yield if it is set.
-	yield    func()
+	// slot is set for a task of Scheduler.SubmitPaced.
+	slot     *pacedSlot
 	sliceEnd time.Duration
 }
 
@@ -98,11 +98,10 @@ func (p *Pacer) Pace() {
 	if p == nil || clock.System.Now() < p.sliceEnd {
 		return
 	}
-	if p.yield == nil {
-		p.yield = Yield
-	}
-	if p.sliceEnd != 0 {
-		p.yield()
+	if p.sliceEnd != 0 && p.slot != nil {
+		p.slot.yield()
+	} else if p.sliceEnd != 0 {
+		Yield()
 	}
 	p.sliceEnd = clock.System.Now() + TimeSlice
 }

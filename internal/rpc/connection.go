@@ -28,7 +28,8 @@ type RemoteError struct{ Message string }
 
 func (e *RemoteError) Error() string { return e.Message }
 
-// Handler serves one method on the connection's reader goroutine, so it must not block.
+// Handler serves one method on the connection's reader goroutine, so it must not block. The handler of a call may do so after
+// blocking.NotifyObservers.
 type Handler func(request Request)
 
 // Request is a received call or one-way message. A call needs exactly one Reply or Fail, from any goroutine.
@@ -68,8 +69,7 @@ type connection struct {
 	loopRoundTrip atomic.Int64
 	// unansweredCount is the number of received calls without a reply.
 	unansweredCount atomic.Int32
-	// gapStartTime and progressTime, which is that of the last reply of readPayload, belong to the reader.
-	gapStartTime time.Duration
+	// progressTime is that of the last reply of readPayload, and belongs to the reader.
 	progressTime time.Time
 
 	mutex sync.Mutex
@@ -141,9 +141,10 @@ func (c *connection) serve(stream net.Conn, socket *socket) {
 	c.socket = socket
 	c.mutex.Unlock()
 	c.writer.start(stream, socket, c.closed)
-	source := &streamReader{connection: c, stream: stream}
-	defer source.leaveCork()
-	c.close(c.readFrames(bufio.NewReaderSize(source, readBufferSize)))
+	source := &frameSource{stream: streamReader{connection: c, stream: stream}}
+	source.buffer = bufio.NewReaderSize(&source.stream, readBufferSize)
+	(&frameReader{connection: c, source: source}).readFrames()
+	<-c.closed
 }
 
 // streamReader holds the cork between two reads of an accepted connection. It records every read as activity, so that
@@ -170,35 +171,6 @@ func (r *streamReader) leaveCork() {
 	if r.hasCork {
 		r.hasCork = false
 		r.connection.endpoint.cork.leave()
-	}
-}
-
-func (c *connection) readFrames(reader *bufio.Reader) error {
-	var large reassembler
-	encodedHeader := make([]byte, headerSize)
-	for {
-		if _, err := io.ReadFull(reader, encodedHeader); err != nil {
-			return err
-		}
-		header, err := decodeHeader(encodedHeader)
-		if err != nil {
-			return err
-		}
-		payload := make([]byte, header.size)
-		if err := c.readPayload(reader, header, payload); err != nil {
-			return err
-		}
-		if header.kind == frameFragment {
-			if payload, err = large.addFragment(payload); err != nil {
-				return err
-			} else if payload == nil {
-				continue
-			}
-			header = large.header
-		}
-		if err := c.dispatchFrame(header, payload); err != nil {
-			return err
-		}
 	}
 }
 

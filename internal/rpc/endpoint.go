@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/network"
+	"github.com/baltra/baltradb/internal/workerpool"
 )
 
 const acceptRetryDelay = 50 * time.Millisecond
@@ -58,6 +59,8 @@ type Endpoint struct {
 	endSupport     context.CancelCauseFunc
 	windowTimer    windowTimer
 	cork           cork
+	// readers runs the successors of frameReaders.
+	readers *workerpool.Pool
 	// oldBinaryLog keeps the repeated attempts of an old binary from filling the log.
 	oldBinaryLog   sync.Once
 	identity       atomic.Pointer[identity]
@@ -83,6 +86,7 @@ func NewEndpoint(config Config) *Endpoint {
 	e := &Endpoint{config: config, peers: map[Target]*Peer{}, connections: map[*connection]struct{}{}}
 	e.ctx, e.cancel = context.WithCancel(context.Background())
 	e.supportContext, e.endSupport = context.WithCancelCause(context.Background())
+	e.readers = workerpool.New(e.ctx.Done())
 	e.identity.Store(&identity{})
 	go e.runMonitor()
 	return e

@@ -13,34 +13,6 @@ import (
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
-func needsOnlyExistence(mutation message.Mutation) bool {
-	return mutation.Condition == message.ConditionAbsent || mutation.Condition == message.ConditionExists && !mutation.IsWrite
-}
-
-// readConditionKeys reads the inserted and the referenced keys of a commit that must queue for the latch on its own goroutine, so
-// that one database's commits use several processors. Its other keys tend to be in the row cache.
-func (o *operation) readConditionKeys() {
-	if !slices.ContainsFunc(o.footprint.mutations, needsOnlyExistence) {
-		return
-	}
-	rangeLeader := o.server.findLeader(o.clusterKey)
-	if rangeLeader == nil {
-		return
-	}
-	dataPrefix := keys.AppendIncarnation(slices.Clip(o.tenant.prefix), uint64(o.request.Incarnation))
-	o.existences = make([]mvcc.Existence, len(o.footprint.mutations))
-	o.server.useEngine(func() {
-		for index := range o.footprint.mutations {
-			switch mutation := &o.footprint.mutations[index]; {
-			case mutation.Condition == message.ConditionAbsent:
-				o.existences[index] = rangeLeader.getCache().FindAbsence(o.server.config.Engine, dataPrefix, mutation.Key)
-			case needsOnlyExistence(*mutation):
-				o.existences[index] = rangeLeader.getCache().FindPresence(o.server.config.Engine, dataPrefix, mutation.Key)
-			}
-		}
-	})
-}
-
 // commitOnce evaluates a commit unless its ID already has an outcome. Once a commit has been resent, a failure is
 // recorded durably, so that a delayed earlier delivery cannot succeed afterwards.
 func (a *attempt) commitOnce() error {
@@ -149,7 +121,7 @@ func (a *attempt) commit(commit *message.Commit) error {
 			if err := a.checkCommitLocksLocked(commit); err != nil {
 				return err
 			} else if invariants.Enabled {
-				a.assertImpliedAbsencesLocked(commit.Mutations)
+				a.assertAbsencesLocked(commit.Mutations)
 			}
 			return a.checkUnreservedCommitLocked(&commit.Decision, sizeDelta)
 		},
@@ -183,12 +155,12 @@ func (a *attempt) makeLoggedDeltas(mutations []message.Mutation) (deltas [][]byt
 	return deltas, omittedSize
 }
 
-// assertImpliedAbsencesLocked reads the keys that loadRecords has not.
-func (a *attempt) assertImpliedAbsencesLocked(mutations []message.Mutation) {
+// assertAbsencesLocked reads the inserted keys, which loadRecords may not have.
+func (a *attempt) assertAbsencesLocked(mutations []message.Mutation) {
 	for _, mutation := range mutations {
-		if mutation.Condition == message.ConditionImpliedAbsent && !a.view.leader.isStopped.Load() {
+		if mutation.Condition.IsAbsent() && !a.view.leader.isStopped.Load() {
 			stored, err := mvcc.GetCopy(a.server.config.Engine, append(keys.DataSpace.AppendKey(nil, a.dataPrefix), mutation.Key...))
-			invariants.Assert(err != nil || stored == nil, "key %x is implied to be absent, but has the record %x", mutation.Key, stored)
+			invariants.Assert(err != nil || stored == nil, "inserted key %x has the record %x", mutation.Key, stored)
 		}
 	}
 }

@@ -10,13 +10,13 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/blocking"
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/kv/message"
-	"github.com/baltra/baltradb/internal/panics"
 	"github.com/baltra/baltradb/internal/storage/locktable"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
@@ -45,7 +45,7 @@ type operation struct {
 	arrivedAt, firstAttemptAt time.Duration
 	// memorySize counts in requestMemory, and replySize in replyMemory.
 	memorySize, replySize int64
-	// existences is nil, or has the result of readConditionKeys for each mutation.
+	// existences is nil, or has the result of a keyReader for each mutation.
 	existences []mvcc.Existence
 
 	// isLarge operations run in a scheduler slot.
@@ -81,13 +81,9 @@ func (o *operation) start() {
 	}
 	o.isLarge = o.hasTrait(isBulk) || o.hasFlag(message.FlagLarge) || o.footprint.getKeyCount() > invariants.VaryValue("maxInlineKeyCount", maxInlineKeyCount, 2) ||
 		o.memorySize > maxInlineRequestSize || !o.tenant.share.HasInlineCredit(o.arrivedAt) && o.isMultiRowRead()
-	if o.queueIfSaturated() {
-		return
+	if !o.queueIfSaturated() {
+		o.startEvaluation()
 	}
-	if o.request.GetType() == message.TypeCommit && !o.isLarge && o.tenant.isLatchContended() && panics.Run(o.readConditionKeys) != nil {
-		o.existences = nil
-	}
-	o.run()
 }
 
 func (o *operation) isMultiRowRead() bool {
@@ -118,6 +114,8 @@ func (o *operation) run() {
 		o.server.config.Scheduler.SubmitPaced(&o.tenant.exportShare, o.evaluate)
 	case o.isLarge:
 		o.server.config.Scheduler.SubmitPaced(&o.tenant.share, o.evaluate)
+	case o.tenant.workers.isDiskBound():
+		o.tenant.workers.startTask(o.server, func() { o.evaluate(nil) })
 	default:
 		o.evaluate(nil)
 	}
@@ -134,9 +132,10 @@ var (
 // attempt is one evaluation of an operation.
 type attempt struct {
 	*operation
-	view  *view
-	pacer *admission.Pacer
-	now   time.Duration
+	view     *view
+	pacer    *admission.Pacer
+	observer diskObserver
+	now      time.Duration
 	// isHome is set if the request is addressed to the home range; header is then the header at admission.
 	isHome bool
 	header *kv.Header
@@ -181,7 +180,11 @@ func (o *operation) evaluate(pacer *admission.Pacer) {
 	a.operation, a.view, a.header, a.isCharged, a.hasProposed, a.pacer = o, nil, nil, false, false, pacer
 	a.response = message.Response{Results: a.response.Results[:0], Prefetched: a.response.Prefetched[:0]}
 	err, server := errNotLeader, o.server
+	a.observer = diskObserver{server: server, tenant: o.tenant, pacer: pacer}
+	blocking.AddObserver(&a.observer)
 	server.useEngine(func() { err = a.execute() })
+	blocking.RemoveObserver()
+	observer := a.observer
 	a.releaseCommand(server)
 	granted := a.granted
 	clear(a.locks[:cap(a.locks)])
@@ -204,6 +207,7 @@ func (o *operation) evaluate(pacer *admission.Pacer) {
 	if a.reader.GetBufferedSize() <= maxPooledSize && a.writer.GetBatchSize() <= maxPooledSize {
 		attemptPool.Put(a)
 	}
+	observer.finish()
 	runAll(granted)
 	if isRepeated {
 		o.isLarge = o.isLarge || errors.Is(err, errNeedsSlot)

@@ -119,7 +119,7 @@ func (o *operation) EndGateWait(isShed bool) {
 		return
 	}
 	o.hasPassedGate = true
-	go o.run()
+	go o.startEvaluation()
 }
 
 // hasQueuedTooLong reports whether a request that is not admitted yet should be shed. Each database has its own queues,

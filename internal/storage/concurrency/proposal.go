@@ -19,6 +19,8 @@ const (
 	// maxProposedSize is the bytes that one database may have in flight in one range before its next write waits, so
 	// that it cannot fill the shared log ahead of its neighbors.
 	maxProposedSize = 1 << 20
+	// maxIndexedKeyCount covers the batches of which many are in flight.
+	maxIndexedKeyCount = 1024
 	// A large write asks again after congestionDelay, for up to maxCongestionWait.
 	congestionDelay, maxCongestionWait = 50 * time.Millisecond, 500 * time.Millisecond
 	// newVersion asks propose to issue a version.
@@ -79,7 +81,10 @@ type proposal struct {
 	waiters  waitQueue
 }
 
-func (p *proposal) isLarge() bool { return len(p.mutations) > maxInlineKeyCount }
+// isLarge reports whether view.pendingKeys omits the proposal. Each key of a later commit then needs a search in it.
+func (p *proposal) isLarge() bool {
+	return len(p.mutations) > invariants.VaryValue("maxIndexedKeyCount", maxIndexedKeyCount, 2)
+}
 
 // getIncarnation returns the incarnation that the keys of mutations belong to, or zero for a nil proposal.
 func (p *proposal) getIncarnation() kv.Version {
@@ -279,12 +284,17 @@ func (p *proposal) finish(outcome replica.Outcome) {
 
 func (p *proposal) updateCache() {
 	dataPrefix := keys.AppendIncarnation(append(make([]byte, 0, 96), p.view.tenant.prefix...), uint64(p.op.request.Incarnation))
+	filter := p.view.tenant.absenceFilter.Load()
+	hasFilter := filter.BelongsTo(p.view.leader.nonce, dataPrefix)
 	for index := range p.mutations {
 		if mutation := &p.mutations[index]; mutation.IsWrite {
+			if hasFilter {
+				filter.Add(mutation.Key)
+			}
 			switch cache := p.view.leader.getCache(); {
 			case mutation.Condition.IsAbsent():
 				cache.RecordInsert(dataPrefix, mutation.Key)
-			case p.isOnePhase && !p.isLarge():
+			case p.isOnePhase && len(p.mutations) <= maxInlineKeyCount:
 				cache.Update(dataPrefix, mutation.Key, new(p.getRecord(index)))
 			default:
 				cache.Update(dataPrefix, mutation.Key, new(mvcc.Record))

@@ -1,7 +1,7 @@
 // Package concurrency evaluates transaction requests on the leaders of ranges: snapshots, statement locks, validation,
 // one- and two-phase commit, sequences, the database lifecycle and token buckets.
 //
-// No request blocks a goroutine. An attempt either finishes or registers its operation with what it waits for, and the
+// A request blocks a goroutine only to read the disk. An attempt either finishes or registers its operation with what it waits for, and the
 // operation is then evaluated again from the start.
 package concurrency
 
@@ -27,6 +27,7 @@ import (
 	"github.com/baltra/baltradb/internal/panics"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 	"github.com/baltra/baltradb/internal/storage/replica"
+	"github.com/baltra/baltradb/internal/workerpool"
 )
 
 // DefaultHistoryRetention is the least time for which a snapshot of a changing database stays readable.
@@ -78,6 +79,8 @@ type Server struct {
 	cancel    context.CancelFunc
 	// backgroundShare is the scheduler share of the node's own work.
 	backgroundShare admission.Share
+	// workers runs the goroutines of all tenantWorkers.
+	workers *workerpool.Pool
 
 	// closeMutex is held for reading during every use of the engine.
 	closeMutex sync.RWMutex
@@ -124,6 +127,7 @@ func NewServer(config Config) (*Server, error) {
 	server.freezes = map[kv.RangeID]*lockFreeze{}
 	server.scanCache = mvcc.NewScanCache(cmp.Or(config.ScanCacheSize, 256<<20))
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.workers = workerpool.New(server.ctx.Done())
 	config.Clock.AfterFunc(maintenanceInterval, server.maintain)
 	return server, nil
 }

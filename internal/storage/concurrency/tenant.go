@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/locktable"
+	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
 // tenant is a node's state for one database name. It survives splits and merges, and exists only while the database is
@@ -23,6 +24,9 @@ type tenant struct {
 	// requestSize is their memory.
 	requestSize atomic.Int64
 	replies     tenantReplies
+	workers     tenantWorkers
+	// absenceFilter is nil before the first insert.
+	absenceFilter atomic.Pointer[mvcc.AbsenceFilter]
 
 	mutex      spinMutex
 	lastUsedAt time.Duration
@@ -121,11 +125,6 @@ func (a *attempt) getViewLocked(owner *leader) (*view, error) {
 // maxWritesPerTurn bounds the queued writes that one goroutine evaluates before it yields to other tenants.
 const maxWritesPerTurn = 16
 
-// isLatchContended reports whether a new write is likely to wait for the latch, or to make another wait.
-func (t *tenant) isLatchContended() bool {
-	return t.isWriting.Load() || t.referenceCount.Load() > minBacklogCount
-}
-
 // enqueueWrite evaluates op once the writes before it have been evaluated.
 func (t *tenant) enqueueWrite(op *operation) {
 	t.queueMutex.Lock()
@@ -136,7 +135,13 @@ func (t *tenant) enqueueWrite(op *operation) {
 func (t *tenant) drainIfIdleAndUnlock(server *Server) {
 	wasWriting := t.isWriting.Swap(true)
 	t.queueMutex.Unlock()
-	if !wasWriting {
+	switch {
+	case wasWriting:
+	case t.workers.isDiskBound():
+		// The latch must not wait in the queue of the workers.
+		t.workers.countDispatch()
+		server.workers.StartTask(func() { t.drainWrites(server, nil) })
+	default:
 		t.drainWrites(server, nil)
 	}
 }

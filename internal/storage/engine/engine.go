@@ -112,6 +112,9 @@ func Open(options Options) (*Engine, error) {
 	if err := checkManifest(options.FS, directory, options.MustExist); err != nil {
 		return nil, fmt.Errorf("open the storage engine in %q: %w", options.Directory, err)
 	}
+	if options.FS == vfs.Default {
+		options.FS = newNotifyingFS()
+	}
 	engine.monitor = &monitoredFS{FS: options.FS, failure: engine.failure}
 	options.FS = verifiedFS{engine.monitor}
 	engine.options = makePebbleOptions(options, engine.failure)

@@ -24,15 +24,15 @@ type Existence struct {
 
 var recordBufferPool = sync.Pool{New: func() any { return new([maxCachedRecordSize]byte) }}
 
-// startExistence must precede the read of key.
-func (s CacheScope) startExistence(dataPrefix, key []byte) Existence {
+// StartAbsence returns what to record if a read of key, which must follow, finds no record.
+func (s CacheScope) StartAbsence(dataPrefix, key []byte) Existence {
 	stripe, fingerprint := s.Cache.getStripe(s.appendKey(make([]byte, 0, 128), dataPrefix, key))
 	return Existence{Cost: admission.SeekCost, fingerprint: fingerprint, nonce: s.Nonce, stripe: stripe, changeCount: stripe.getChangeCount()}
 }
 
 // FindAbsence returns the zero Existence if key has a record or the read fails.
 func (s CacheScope) FindAbsence(engine *pebble.DB, dataPrefix, key []byte) Existence {
-	absence := s.startExistence(dataPrefix, key)
+	absence := s.StartAbsence(dataPrefix, key)
 	// DB.Get expects a key to exist, so it skips the last level's filters and reads a data block.
 	iterator, err := engine.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
@@ -45,9 +45,21 @@ func (s CacheScope) FindAbsence(engine *pebble.DB, dataPrefix, key []byte) Exist
 	return absence
 }
 
+// IsGap reports true only if no key from firstKey to lastKey has a record or a tombstone.
+func IsGap(engine *pebble.DB, dataPrefix, firstKey, lastKey []byte) bool {
+	start := slices.Concat(keys.DataSpace[:], dataPrefix, firstKey)
+	iterator, err := engine.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: slices.Concat(keys.DataSpace[:], dataPrefix, lastKey, []byte{0})})
+	if err != nil {
+		return false
+	}
+	// The limit stops the iterator at the first key above start, even if that is deleted.
+	state := iterator.SeekGEWithLimit(start, keys.MakeSuccessor(start))
+	return iterator.Close() == nil && state == pebble.IterExhausted
+}
+
 // FindPresence returns the zero Existence if key has no record that the cache can hold, or the read fails.
 func (s CacheScope) FindPresence(engine *pebble.DB, dataPrefix, key []byte) Existence {
-	presence, buffer := s.startExistence(dataPrefix, key), recordBufferPool.Get().(*[maxCachedRecordSize]byte)
+	presence, buffer := s.StartAbsence(dataPrefix, key), recordBufferPool.Get().(*[maxCachedRecordSize]byte)
 	defer recordBufferPool.Put(buffer)
 	record, err := s.appendRecord(buffer[:0], dataPrefix, key, func(extended []byte) ([]byte, error) {
 		value, closer, err := engine.Get(slices.Concat(keys.DataSpace[:], dataPrefix, key))

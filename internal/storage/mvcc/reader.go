@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/blocking"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
@@ -84,6 +85,9 @@ type Reader struct {
 	// skippedKeyCount grows by the deleted keys that iterators step over.
 	skippedKeyCount int
 	epochs          []uint32
+	// steppedKeyCount counts the calls of stepHook, which is countKey, bound once.
+	steppedKeyCount int
+	stepHook        func(key []byte) (isSkipped bool)
 }
 
 // Reset prepares r for a request, and reuses its buffers.
@@ -92,7 +96,7 @@ func (r *Reader) Reset(history *History, changes Changes, cache CacheScope, data
 	*r = Reader{
 		history: history, changes: changes, cache: cache, dataPrefix: dataPrefix, lowestEpoch: math.MaxUint32,
 		arena: r.arena[:0], storedKey: r.storedKey, pairs: r.pairs[:0], epochs: r.epochs, packed: r.packed[:0], joinedKeys: r.joinedKeys[:0], builder: r.builder,
-		historySpanBuffer: r.historySpanBuffer,
+		historySpanBuffer: r.historySpanBuffer, stepHook: r.stepHook,
 	}
 }
 
@@ -141,7 +145,27 @@ func (r *Reader) openIterator(space keys.Space, span keys.Span) (*pebble.Iterato
 	r.arena = r.appendStoredKey(r.arena, space, span.Start)
 	middle := len(r.arena)
 	r.arena = r.appendStoredKey(r.arena, space, span.End)
-	return r.history.engine.NewIter(&pebble.IterOptions{LowerBound: r.arena[start:middle], UpperBound: r.arena[middle:]})
+	if r.stepHook == nil {
+		r.stepHook = r.countKey
+	}
+	return r.history.engine.NewIter(&pebble.IterOptions{LowerBound: r.arena[start:middle], UpperBound: r.arena[middle:], SkipPoint: r.stepHook})
+}
+
+// pacedKeyCount is more keys than a request reads without a slot, unless they are deleted.
+const pacedKeyCount = 2048
+
+// countKey sees every key that an iterator reaches. One move of an iterator passes any number of tombstones, and cannot be interrupted.
+func (r *Reader) countKey([]byte) (isSkipped bool) {
+	r.steppedKeyCount++
+	switch {
+	case r.steppedKeyCount%pacedKeyCount != 0:
+	case r.Pacer != nil:
+		r.Pacer.Pace()
+	default:
+		blocking.NotifyObservers(0)
+		admission.Yield()
+	}
+	return false
 }
 
 // ReadRecord returns the stored record of key, whatever its version, and ignores intents.
@@ -270,11 +294,7 @@ func (r *Reader) Iterate(span keys.Span, isReverse bool, visit func(key []byte, 
 	})
 }
 
-const (
-	// pacedRowCount is about as many rows as one reply holds, so that only validation and background work yield.
-	pacedRowCount   = 4096
-	freeStepsPerRow = 8
-)
+const freeStepsPerRow = 8
 
 func (r *Reader) iterateSpace(space keys.Space, span keys.Span, isReverse bool, visit func(key, value []byte) (bool, error)) error {
 	if span.IsEmpty() {
@@ -292,9 +312,6 @@ func (r *Reader) iterateSpace(space keys.Space, span keys.Span, isReverse bool, 
 	visitedCount := 0
 	for hasMore := start(iterator); hasMore; hasMore = hasMore && err == nil && step(iterator) {
 		visitedCount++
-		if visitedCount%pacedRowCount == 0 {
-			r.Pacer.Pace()
-		}
 		value := iterator.Value()
 		r.Cost += admission.ScannedRowCost + admission.ReadByteCost*admission.Cost(len(value))
 		hasMore, err = visit(r.getRelativeKey(iterator.Key()), value)

@@ -20,9 +20,11 @@ const (
 	maxEvictionStepCount = 8
 )
 
-// ScanCache bounds the memory of a node's PageSets. See journal/scan-cache.md.
+// ScanCache bounds the memory of a node's PageSets and AbsenceFilters. See journal/scan-cache.md.
 type ScanCache struct {
 	capacity int
+	// filterSize is the memory of the AbsenceFilters, which may take half of capacity.
+	filterSize atomic.Int64
 
 	mutex sync.Mutex
 	size  int
@@ -68,7 +70,7 @@ func (c *ScanCache) evictUntilBelowCapacity(now time.Duration) bool {
 func (c *ScanCache) takeVictim(now time.Duration) (victim *page, hasRoom bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.size < c.capacity {
+	if c.size+int(c.filterSize.Load()) < c.capacity {
 		return nil, true
 	}
 	for range min(maxEvictionStepCount, c.queue.Len()) {

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package engine
+
+func tryReadCached(uintptr, []byte, int64) bool { return false }
