@@ -32,7 +32,8 @@ type storageCommand struct {
 	MetricsListen string `placeholder:"ADDR" help:"HTTP address for /metrics, /healthz and profiling. Default: none."`
 	AcceptOldDisk bool   `help:"For one start: serves from a copied data directory without waiting for its peers. A copy that is known to be old only offers its replicas to range recover. Commits that only those peers have are lost."`
 	nodeFlags
-	Placement placementFlags `embed:"" group:"Placement"`
+	BackupBacklogLimit byteSize       `group:"Backup" placeholder:"SIZE" help:"Changes that the backup may lack before the heaviest writers of this node wait. Default: 256MiB."`
+	Placement          placementFlags `embed:"" group:"Placement"`
 }
 
 func (c *storageCommand) Run(signalContext context.Context) error {
@@ -86,6 +87,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		AcceptsOldDisk:      c.AcceptOldDisk,
 		CacheSize:           cacheSize,
 		Backup:              backupConfig,
+		BackupBacklogLimit:  int(c.BackupBacklogLimit),
 		Placement:           c.Placement.makeConfig(),
 		Logger:              logger,
 		Registerer:          registry,

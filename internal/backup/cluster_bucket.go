@@ -241,10 +241,6 @@ func (c *ClusterStore) hasStalledWithin(duration time.Duration) bool {
 	return c.hasMatchingStore(func(store *Store) bool { return store.hasStalledWithin(duration) })
 }
 
-func (c *ClusterStore) hasDelayedRequest() bool {
-	return c.hasMatchingStore((*Store).hasDelayedRequest)
-}
-
 func (c *ClusterStore) isProgressing() bool { return c.hasMatchingStore((*Store).isProgressing) }
 
 func (c *ClusterStore) close() (err error) {

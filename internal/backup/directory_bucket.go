@@ -57,12 +57,12 @@ func callFilesystem[Result any](ctx context.Context, b *directoryBucket, call fu
 		result, err = call()
 		finished <- err
 	}()
-	for delay, startTime := suspectedStallTime, time.Now(); ctx.Err() == nil; delay = stallRecordInterval {
+	for delay := stallTime; ctx.Err() == nil; delay = stallRecordInterval {
 		select {
 		case err := <-finished:
 			return result, err
 		case <-time.After(delay):
-			b.recordDelay(time.Since(startTime))
+			b.recordStall()
 		case <-ctx.Done():
 		}
 	}

@@ -1,12 +1,10 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -45,8 +43,8 @@ type fixture struct {
 	timeOffset atomic.Int64
 	// stoppedTime, if set, replaces the system time, so that the lag does not grow on a slow machine. Each reading adds 1 µs.
 	stoppedTime atomic.Pointer[time.Time]
-	// uploadRate, unless it is zero, replaces the measured one.
-	uploadRate atomic.Int64
+	// clockOffset is added to the clock of storage.
+	clockOffset atomic.Int64
 	// isDeposed makes the uploader, but not storage, act as a former leader.
 	isDeposed         atomic.Bool
 	isUploaderStopped atomic.Bool
@@ -63,27 +61,35 @@ type fixture struct {
 type fixtureClock struct {
 	clock.Clock
 	origin time.Duration
+	offset *atomic.Int64
 }
 
 // newFixtureClock keeps a part of the process's age, so that two clusters issue different database IDs.
-func newFixtureClock() fixtureClock {
+func newFixtureClock(offset *atomic.Int64) fixtureClock {
 	age := clock.System.Now()
-	return fixtureClock{Clock: clock.System, origin: age - age%(10*time.Second)}
+	return fixtureClock{Clock: clock.System, origin: age - age%(10*time.Second), offset: offset}
 }
 
-func (c fixtureClock) Now() time.Duration { return c.Clock.Now() - c.origin }
+func (c fixtureClock) Now() time.Duration {
+	return c.Clock.Now() - c.origin + time.Duration(c.offset.Load())
+}
 
 func newFixture(t *testing.T, interval time.Duration) *fixture {
 	return newFixtureInStore(t, interval, filepath.Join(t.TempDir(), "store"), "first")
 }
 
 func newFixtureInStore(t *testing.T, interval time.Duration, directory, clusterID string) *fixture {
+	return newFixtureWithConfig(t, interval, directory, clusterID, concurrency.Config{})
+}
+
+func newFixtureWithConfig(t *testing.T, interval time.Duration, directory, clusterID string, storageConfig concurrency.Config) *fixture {
 	f := &fixture{t: t, directory: directory, interval: interval}
 	store, err := OpenStore(t.Context(), directory)
 	require.NoError(t, err)
 	f.config = Config{Store: store.SelectCluster(clusterID), GetWallTime: f.GetWallTime, Logger: slog.New(slog.DiscardHandler)}
 	f.uploader.Store(NewUploader(f.config, interval))
-	f.Cluster = storagetest.NewClusterWithConfig(t, concurrency.Config{Clock: newFixtureClock(), Backup: f})
+	storageConfig.Clock, storageConfig.Backup = newFixtureClock(&f.clockOffset), f
+	f.Cluster = storagetest.NewClusterWithConfig(t, storageConfig)
 	f.config.Client = f.NewClient(kvclient.Config{Sender: f})
 	f.reader = NewReader(Config{Store: f.config.Store, Client: f.Client, GetWallTime: f.GetWallTime, Logger: f.config.Logger})
 	f.stopUploader = func() {}
@@ -134,23 +140,6 @@ func (f *fixture) ExpediteUpload(name string, pendingTime int64) bool {
 	return f.uploader.Load().ExpediteUpload(name, pendingTime)
 }
 
-// GetUploadRate lets a test that has stopped the uploader build a backlog of any size.
-func (f *fixture) GetUploadRate() int64 {
-	if f.isUploaderStopped.Load() {
-		return math.MaxInt
-	}
-	return cmp.Or(f.uploadRate.Load(), f.uploader.Load().GetUploadRate())
-}
-
-func (f *fixture) GetTrustedUploadRate() int64 {
-	if f.isUploaderStopped.Load() || f.uploadRate.Load() != 0 {
-		return f.GetUploadRate()
-	}
-	return f.uploader.Load().GetTrustedUploadRate()
-}
-
-func (f *fixture) RequestRateProbe() { f.uploader.Load().RequestRateProbe() }
-
 func (f *fixture) IsOtherStore(storeID uint64) bool { return f.uploader.Load().IsOtherStore(storeID) }
 
 func (f *fixture) ObserveDeletion(name string, id kv.Version, state message.BackupState) {
@@ -165,10 +154,6 @@ func (f *fixture) ListBackupWork(span keys.Span, visitDatabase func(string, mess
 
 func (f *fixture) ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(string, kv.Version)) error {
 	return f.server.Load().ListMissingTombstones(span, storeIDs, visit)
-}
-
-func (f *fixture) ListPrecedingBacklogs(prefix []byte) []string {
-	return f.server.Load().ListPrecedingBacklogs(prefix)
 }
 
 func (f *fixture) ListLedSpans() []keys.Span { return f.server.Load().ListLedSpans() }
@@ -301,11 +286,9 @@ func makeRows(indexID uint32, first, count int, value string) rows {
 // testDatabase is a database with the content that it is expected to have.
 type testDatabase struct {
 	*fixture
-	name string
-	id   kv.Version
-	// deferredUpload, if set, makes commitRows return before an acknowledgment.
-	deferredUpload *kv.PendingUpload
-	expected       rows
+	name     string
+	id       kv.Version
+	expected rows
 }
 
 // pastState is the expected content at a version and at a time.
@@ -325,7 +308,7 @@ func (d *testDatabase) beginTransaction() kv.Txn {
 	// A larger commit has two phases.
 	database, _, _, err := d.NewClient(kvclient.Config{MaxOnePhaseSize: 64 << 10}).OpenDatabase(d.t.Context(), d.name, 0)
 	require.NoError(d.t, err)
-	return database.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter(), DeferredUpload: d.deferredUpload})
+	return database.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
 }
 
 // commitRows writes rows, of which an empty value deletes, and drops indexes.

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
-	"time"
 
 	"github.com/baltra/baltradb/internal/backup/block"
 	"github.com/baltra/baltradb/internal/codec"
@@ -46,16 +45,13 @@ type objectWriter struct {
 	id        message.ObjectID
 	size      int64
 	directory []byte
-	// duration lasts from startTime to the end of commit.
-	startTime time.Time
-	duration  time.Duration
 }
 
 // startObject puts the object in the shard of homeKey, which is that of one of its databases. A collector therefore serves the databases
 // near its own keys, and its manifest segments concern few readers.
 func (s *Store) startObject(ctx context.Context, now int64, isArchive bool, homeKey []byte) (_ *objectWriter, err error) {
 	shard := uint32(shardCount * keys.GetHashShare(keys.Span{Start: keys.DatabasesSpan.Start, End: homeKey}))
-	started := &objectWriter{id: message.ObjectID{Time: now, Nonce: generateNonce()/shardCount*shardCount + shard, IsArchive: isArchive}, startTime: time.Now()}
+	started := &objectWriter{id: message.ObjectID{Time: now, Nonce: generateNonce()/shardCount*shardCount + shard, IsArchive: isArchive}}
 	started.upload, err = s.startUpload(ctx, s.makeObjectKey(started.id))
 	if err != nil {
 		return nil, err
@@ -77,9 +73,7 @@ func (w *objectWriter) commit() error {
 	if _, err := w.Write(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(encoded, uint32(len(encoded))), formatVersion)); err != nil {
 		return err
 	}
-	err := w.upload.commit()
-	w.duration = time.Since(w.startTime)
-	return err
+	return w.upload.commit()
 }
 
 // storedObject is an element of a listing.

@@ -16,7 +16,7 @@ func TestPauseOfTheProcessIsNoStallOfTheStore(t *testing.T) {
 		uploader.ObserveChange("app", pendingTime, false)
 		uploader.pauses.recordHeartbeat()
 		time.Sleep(stallTime + time.Second)
-		link.recordDelay(stallTime + time.Second)
+		link.recordStall()
 		require.True(t, uploader.ExpediteUpload("app", pendingTime), "before the first heartbeat after the pause")
 
 		go uploader.pauses.detectPauses(t.Context())

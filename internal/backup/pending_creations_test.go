@@ -60,7 +60,7 @@ func TestUnsavedDatabaseIsTheLastOfItsNameFromItsCreation(t *testing.T) {
 			require.NoError(f.t, f.newService().DeleteDatabase(f.t.Context(), name))
 		},
 	} {
-		for _, rowSize := range []int{1, excessSize} {
+		for _, rowSize := range []int{1, largeRowSize} {
 			t.Run(fmt.Sprint(name, ",rowSize=", rowSize), func(t *testing.T) {
 				source := newFixture(t, fastInterval).createDatabase("app")
 				source.commitRows(makeRows(8, 0, 2, strings.Repeat("x", rowSize)))
@@ -69,7 +69,7 @@ func TestUnsavedDatabaseIsTheLastOfItsNameFromItsCreation(t *testing.T) {
 				timeBeforeCreation := source.GetWallTime()
 				source.timeOffset.Add(int64(time.Second))
 				clone := source.recordOverdueClone("clone")
-				require.Equal(t, rowSize == excessSize, clone.isStaged(), "both forms of creation are covered")
+				require.Equal(t, rowSize == largeRowSize, clone.isStaged(), "both forms of creation are covered")
 
 				expected := map[string]string{clone.name: errNeverUploaded.Error()}
 				require.Equal(t, expected, source.listRestoreFailures(time.Time{}))

@@ -181,16 +181,6 @@ func (q *jobQueue) expediteJob(key jobKey, pendingTime int64) bool {
 	return true
 }
 
-// startJob queues a job that waits for the next round.
-func (q *jobQueue) startJob(key jobKey) {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	// A failed job is repeated only by a round.
-	if found := q.jobs[key]; found != nil && !q.isPaused && !found.isRunning && found.element == nil && found.failureTime < found.pendingTime {
-		q.enqueueLocked(found, found.lane)
-	}
-}
-
 // listUnexaminedJobs returns copies of the jobChanges whose reportedTime precedes endTime, and is new to markExamined.
 func (q *jobQueue) listUnexaminedJobs(endTime int64) (listed []job) {
 	q.mutex.Lock()

@@ -14,7 +14,14 @@ import (
 )
 
 func (d *testDatabase) commitWithRequiredUpload() (isUploaded bool) {
-	txn := d.beginTransaction()
+	return d.commitWithRequiredUploadAndObserve(func() {})
+}
+
+// commitWithRequiredUploadAndObserve calls observeWait whenever a wait of the commit has timed out.
+func (d *testDatabase) commitWithRequiredUploadAndObserve(observeWait func()) (isUploaded bool) {
+	session, _, _, err := d.NewClient(kvclient.Config{Sender: retryObserver{d.Cluster, observeWait}}).OpenDatabase(d.t.Context(), d.name, 0)
+	require.NoError(d.t, err)
+	txn := session.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
 	require.NoError(d.t, txn.Put([]byte(makeKey(8, 0)), []byte("revoked")))
 	txn.RequireUpload()
 	version, err := txn.Commit(d.t.Context())
@@ -24,7 +31,7 @@ func (d *testDatabase) commitWithRequiredUpload() (isUploaded bool) {
 
 func TestRequiredUploadPrecedesTheAcknowledgment(t *testing.T) {
 	t.Parallel()
-	database := newMeasuredDatabase(t)
+	database := newDatabaseWithoutRounds(t)
 	database.flushChanges()
 	require.True(t, database.commitWithRequiredUpload())
 	require.False(t, database.isUploaded(database.commitRows(makeRows(8, 1, 1, "ordinary")).version))
@@ -40,7 +47,7 @@ func TestUnreachableStoreStopsNoCommitWithARequiredUpload(t *testing.T) {
 
 func TestRequiredUploadWaitsForTheImageOfAGap(t *testing.T) {
 	t.Parallel()
-	database := newMeasuredDatabase(t)
+	database := newDatabaseWithoutRounds(t)
 	database.flushChanges()
 	require.NoError(t, database.OpenChangeLog(database.name).MarkGap(t.Context()))
 	require.True(t, database.commitWithRequiredUpload())
@@ -48,7 +55,7 @@ func TestRequiredUploadWaitsForTheImageOfAGap(t *testing.T) {
 
 func TestRequiredUploadOutlastsTheSuspicionOfAStall(t *testing.T) {
 	t.Parallel()
-	database := newMeasuredDatabase(t)
+	database := newDatabaseWithoutRounds(t)
 	database.flushChanges()
 	database.commitRows(makeRows(8, 1, 1, "before the pause"))
 	database.config.Store.bucket.(*directoryBucket).recordStall()
@@ -67,28 +74,26 @@ func (s cancelableSender) Send(ctx context.Context, clusterKey, request []byte) 
 
 func TestCancellationConfirmsNoRequiredUpload(t *testing.T) {
 	t.Parallel()
-	database := newMeasuredDatabase(t)
+	database := newDatabaseWithoutRounds(t)
 	database.flushChanges()
 	version := database.commitRows(makeRows(8, 0, 1, "revoked")).version
 	opened, _, _, err := database.NewClient(kvclient.Config{Sender: cancelableSender{database.Cluster}}).OpenDatabase(t.Context(), database.name, 0)
 	require.NoError(t, err)
-	waitAfterCancellation := func(cause error, isRequired bool) error {
+	waitAfterCancellation := func(cause error) error {
 		ctx, cancel := context.WithCancelCause(t.Context())
 		cancel(cause)
-		return opened.WaitForUpload(ctx, kv.PendingUpload{Version: version, IsRequired: isRequired})
+		return opened.WaitForUpload(ctx, version)
 	}
 	cancelRequest := sqlstate.Errorf(sqlstate.QueryCanceled, "canceled")
-	require.NoError(t, waitAfterCancellation(cancelRequest, false))
-	require.NoError(t, waitAfterCancellation(kv.ErrStatementTimeout, false))
-	require.True(t, sqlstate.HasCode(waitAfterCancellation(cancelRequest, true), sqlstate.StatementCompletionUnknown))
+	require.True(t, sqlstate.HasCode(waitAfterCancellation(cancelRequest), sqlstate.StatementCompletionUnknown))
 	require.False(t, database.isUploaded(version))
-	require.NoError(t, waitAfterCancellation(kv.ErrStatementTimeout, true))
+	require.NoError(t, waitAfterCancellation(kv.ErrStatementTimeout))
 	require.True(t, database.isUploaded(version))
 }
 
 func TestRequiredUploadFollowsAFinalizationThatTheCacheLacks(t *testing.T) {
 	t.Parallel()
-	database, cache, isFinalized := newMeasuredDatabase(t), clusterconfig.NewCache(nil), false
+	database, cache, isFinalized := newDatabaseWithoutRounds(t), clusterconfig.NewCache(nil), false
 	database.flushChanges()
 	client := kvclient.New(kvclient.Config{
 		Sender: database.Cluster, HashKey: database.GetHashKey(), Settings: cache,

@@ -55,11 +55,9 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 		}
 	})
 	var stallTimer atomic.Pointer[time.Timer]
-	var progressTime atomic.Pointer[time.Time]
-	progressTime.Store(new(time.Now()))
-	stallTimer.Store(time.AfterFunc(suspectedStallTime, func() {
+	stallTimer.Store(time.AfterFunc(stallTime, func() {
 		if timer := stallTimer.Load(); timer != nil && !isAnswered.Load() {
-			c.record.recordDelay(time.Since(*progressTime.Load()))
+			c.record.recordStall()
 			timer.Reset(stallRecordInterval)
 		}
 	}))
@@ -69,8 +67,7 @@ func (c progressClient) Do(request *http.Request) (*http.Response, error) {
 		startTime := time.Now()
 		request.Body = &requestBody{ReadCloser: request.Body, recordProgress: func(sentSize int64) {
 			requestTimer.Reset(c.timeout + estimateDrainDuration(sentSize, time.Since(startTime)))
-			progressTime.Store(new(time.Now()))
-			stallTimer.Load().Reset(suspectedStallTime)
+			stallTimer.Load().Reset(stallTime)
 			c.record.recordProgress()
 		}}
 	}

@@ -81,7 +81,6 @@ type bucket interface {
 	// deleteUnfinishedUploads deletes the bytes of the uploads to keys with prefix that have neither been committed nor removed.
 	deleteUnfinishedUploads(ctx context.Context, prefix string, isAbandoned func(key string) bool) error
 	hasStalledWithin(duration time.Duration) bool
-	hasDelayedRequest() bool
 	isProgressing() bool
 	close() error
 }

@@ -10,11 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-func TestCommitIsAcknowledgedAfterTheFirstImageInAnotherStore(t *testing.T) {
+func TestOnlyARequiredUploadIsAcknowledgedAfterTheFirstImageInAnotherStore(t *testing.T) {
 	t.Parallel()
 	database := newFixture(t, idleInterval).createDatabase("app")
 	require.False(t, database.commitAndObserve(8, 1, database.flushChanges), "a new database has no former store")
@@ -31,8 +30,8 @@ func TestCommitIsAcknowledgedAfterTheFirstImageInAnotherStore(t *testing.T) {
 	database.restartNode()
 	require.Eventually(t, func() bool { return database.uploader.Load().storeIDs.Load() != nil }, testTimeout, time.Millisecond)
 
-	require.False(t, database.commitAndObserve(keys.AdvisoryLockIndexID, 1, unblock))
-	require.True(t, database.commitAndObserve(9, 1, unblock))
+	require.False(t, database.commitAndObserve(9, 1, unblock))
+	require.True(t, database.commitWithRequiredUploadAndObserve(unblock))
 	page, err := database.OpenChangeLog("app").ReadChanges(t.Context(), aboveAllChanges)
 	require.NoError(t, err)
 	require.False(t, database.IsOtherStore(page.State.StoreID))

@@ -337,7 +337,7 @@ func TestEveryAbandonedStoreIsSealed(t *testing.T) {
 	require.Empty(t, f.coordinator.GetSetting().NextURL)
 }
 
-func TestCommitWaitsForItsImageBeforeARoundHasSeenTheNextStore(t *testing.T) {
+func TestRequiredUploadWaitsForItsImageBeforeARoundHasSeenTheNextStore(t *testing.T) {
 	t.Parallel()
 	f, database := newSettingFixture(t)
 	formerID := f.coordinator.GetSetting().StoreIDs[0]
@@ -356,7 +356,7 @@ func TestCommitWaitsForItsImageBeforeARoundHasSeenTheNextStore(t *testing.T) {
 	f.uploader.Load().pauseJobs()
 
 	require.NoError(t, f.setStore(t.TempDir(), ChangeByAbandoning))
-	require.True(t, database.commitAndObserve(8, 1, continueRounds))
+	require.True(t, database.commitWithRequiredUploadAndObserve(continueRounds))
 	page, err := database.OpenChangeLog(database.name).ReadChanges(t.Context(), aboveAllChanges)
 	require.NoError(t, err)
 	require.NotEqual(t, formerID, page.State.StoreID)

@@ -19,7 +19,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/semaphore"
 
-	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/network"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
@@ -273,39 +272,6 @@ func (u *Uploader) isNewChangeHeld() bool {
 	u.answerTime.Store(now)
 	u.ObserveChange("app", now, false)
 	return u.ExpediteUpload("app", now)
-}
-
-func TestRecentStallShortensOnlyTheWaitForADelayedRequest(t *testing.T) {
-	for name, stalledIndex := range map[string]int{"own stall": 0, "stall of a witness": 1} {
-		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				links := []*s3Bucket{{}, {}}
-				sendRequest := func(link *s3Bucket, duration time.Duration) {
-					client := progressClient{timeout: progressTimeout, record: &link.stallRecord, HTTPClient: httpClientFunc(func(*http.Request) (*http.Response, error) {
-						time.Sleep(duration)
-						return nil, errNoProgress
-					})}
-					_, _ = client.Do(httptest.NewRequest(http.MethodPut, "/", nil)) //nolint:bodyclose // The request fails.
-				}
-				witness := NewUploader(Config{Store: &Store{bucket: links[1]}}, DefaultInterval)
-				uploader := NewUploader(Config{Store: &Store{bucket: links[0]}, AskWitnesses: func(ctx context.Context, query control.StoreQuery) []control.StoreReport {
-					return []control.StoreReport{witness.InspectStore(ctx, query)}
-				}}, DefaultInterval)
-				go uploader.checkWitnessStalls(t.Context())
-				sendRequest(links[stalledIndex], 2*stallTime)
-				go sendRequest(links[0], 3*time.Second)
-				time.Sleep(time.Second)
-				require.True(t, uploader.isNewChangeHeld())
-				time.Sleep(time.Second)
-				uploader.isNewChangeHeld()
-				synctest.Wait()
-				isHeld := uploader.isNewChangeHeld()
-				time.Sleep(2 * time.Second)
-				require.False(t, isHeld)
-				require.True(t, uploader.isNewChangeHeld())
-			})
-		})
-	}
 }
 
 func TestLateRoundMeansASilentStoreOnlyWithoutProgress(t *testing.T) {

@@ -27,8 +27,6 @@ const (
 	// A round starts at least minJobRate exports per second, and all within 1/roundSpreadDivisor of the interval. A burst
 	// would delay the tenants' requests. Their results are recorded recordGroupSize at a time, at half that pace per group.
 	minJobRate, roundSpreadDivisor, recordGroupSize = 500, 3, 16
-	// heldJobDelay is the period at which deferHeldJob reconsiders a job.
-	heldJobDelay = 50 * time.Millisecond
 	// jobTimeout bounds a compaction.
 	jobTimeout = 15 * time.Minute
 
@@ -58,8 +56,7 @@ type Node interface {
 	ListBackupWork(span keys.Span, visitDatabase func(name string, state message.BackupState), visitDeletion func(name string, databaseID kv.Version)) error
 	// ListMissingTombstones calls visit for each deletion in span whose tombstone is in no store with one of storeIDs.
 	ListMissingTombstones(span keys.Span, storeIDs []uint64, visit func(name string, databaseID kv.Version)) error
-	// ListLedSpans, ListPrecedingBacklogs and ReadCheckpointPage are those of concurrency.Server.
-	ListPrecedingBacklogs(prefix []byte) (names []string)
+	// ListLedSpans and ReadCheckpointPage are those of concurrency.Server.
 	ListLedSpans() []keys.Span
 	ReadCheckpointPage(span keys.Span, windowStart int64) (records []message.ManifestRecord, end []byte, err error)
 }
@@ -81,16 +78,9 @@ type Uploader struct {
 	needsWriteProbe atomic.Bool
 	// answerTime is the end of the last successful round or else the start, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
-	uploadRate             atomic.Int64
-	trustedMeasurement     atomic.Pointer[rateMeasurement]
 	exported               [writerCount]chan exportedJob
 	pacer                  *rate.Limiter
-	// witnessStallTime is when a witness last reported a recent stall.
-	witnessStallTime   atomic.Pointer[time.Time]
-	stallCheckRequests chan struct{}
-	pauses             pauseDetector
-	// rateProbeRequests is unbuffered, so that a request within rateProbeInterval is dropped.
-	rateProbeRequests chan struct{}
+	pauses                 pauseDetector
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
 	searchMutex sync.Mutex
 	// handedOverCursors holds, by home key, the cursor of the last export that this node has left to a later leader.
@@ -109,7 +99,7 @@ type exportedJob struct {
 // NewUploader returns an uploader that collects notifications until Run. A change waits for about interval.
 func NewUploader(config Config, interval time.Duration) *Uploader {
 	u := &Uploader{
-		config: config.applyDefaults(), interval: interval, queue: newJobQueue(), stallCheckRequests: make(chan struct{}, 1), rateProbeRequests: make(chan struct{}),
+		config: config.applyDefaults(), interval: interval, queue: newJobQueue(),
 		exported: [writerCount]chan exportedJob{make(chan exportedJob), make(chan exportedJob)},
 		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute}, maintenance: newManifestMaintenance(),
 	}
@@ -183,8 +173,6 @@ func (u *Uploader) Run(ctx context.Context, node Node) {
 		workers.Go(func() { u.writeBatches(ctx, writer) })
 	}
 	workers.Go(func() { u.maintainManifest(ctx) })
-	workers.Go(func() { u.checkWitnessStalls(ctx) })
-	workers.Go(func() { u.serveRateProbes(ctx) })
 	workers.Go(func() { u.pauses.detectPauses(ctx) })
 	// failingSince is the start of the first of the successive rounds that have failed.
 	var failingSince time.Time
@@ -247,7 +235,7 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	isEmptied := previous != nil && !slices.Contains(storeIDs, (*previous)[0])
 	if isEmptied {
 		u.config.Logger.Warn("the backup store has a new identity; uploading every database again")
-		// The emptying has failed the uploads in progress. That was no outage, so commits wait for the images.
+		// The emptying has failed the uploads in progress. That was no outage, so required uploads wait for the images.
 		u.outageTime.Store(0)
 		u.queue.clearFailureTimes()
 	}
@@ -296,8 +284,6 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 	for run, isOpen := u.queue.takeJob(source); isOpen; run, isOpen = u.queue.takeJob(source) {
 		if source == changeLane && !run.isUrgent && u.pacer.Wait(ctx) != nil || !u.waitUntilIdentityIsTried(ctx) {
 			return
-		} else if u.deferHeldJob(run) {
-			continue
 		}
 		var exported *export
 		err := panics.Catch(func() (err error) {
@@ -317,27 +303,6 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// deferHeldJob postpones a large upload for which commits still wait, and starts those of earlier acknowledged backlogs instead.
-// Only these have a deadline, and their forecast has not counted it. A deferred job occupies no worker.
-func (u *Uploader) deferHeldJob(run job) (isDeferred bool) {
-	if run.kind != jobChanges || run.lane != bulkLane && run.lane != imageLane {
-		return false
-	}
-	names := u.node.ListPrecedingBacklogs(u.config.Client.OpenChangeLog(run.database.name).GetHomeKey())
-	if len(names) == 0 {
-		return false
-	}
-	for _, name := range names {
-		u.queue.startJob(jobKey{database: databaseKey{name: name}})
-	}
-	outcome := outcomeNeedsBulkLane
-	if run.lane == imageLane {
-		outcome = outcomeNeedsImageLane
-	}
-	time.AfterFunc(heldJobDelay, func() { u.queue.finishJob(run, outcome, u.config.getTime()) })
-	return true
 }
 
 // runJob returns nil if no upload follows.
@@ -518,9 +483,6 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 				shared = append(shared, extent)
 			} else if extent.base == nil || extent.base.archive != extent.archive {
 				u.countObject(extent.archive)
-				if !exported.export.isPaced {
-					u.measureUploadRate(extent.archive)
-				}
 			}
 		}
 	}
@@ -543,7 +505,6 @@ func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) e
 		return err
 	}
 	u.countObject(object)
-	u.measureUploadRate(object)
 	return nil
 }
 

@@ -46,6 +46,8 @@ const (
 	TombstoneRecoveryVersion Version = 6
 	// LockRequestAgeVersion adds message.LockOwner.TimeSinceRequest.
 	LockRequestAgeVersion Version = 6
+	// BacklogLimitVersion adds message.Response.IsOverBacklogLimit, and stores each large backlog of the backup with its database's usage.
+	BacklogLimitVersion Version = 7
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 7
 )

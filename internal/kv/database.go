@@ -59,12 +59,11 @@ type Database interface {
 	NewForwardedCommitID() ForwardedCommitID
 	ObserveVersion(version Version)
 	// FenceForwardedCommit returns ForwardedCommit.Reply if a forwarded commit has committed, and otherwise makes sure that it never does.
-	// It includes WaitForUpload, and otherwise ignores the cancellation of ctx.
+	// It ignores the cancellation of ctx.
 	FenceForwardedCommit(ctx context.Context, id ForwardedCommitID) (reply []byte, isCommitted bool, err error)
-	// WaitForUpload returns once the backup has upload or is failing, or ctx ends. The commit has succeeded, so the only error
-	// is SQLSTATE 40003, if ctx ends with 57P01: the client has not asked for an early acknowledgment then. With PendingUpload.IsRequired,
-	// that also follows any other cancellation but ErrStatementTimeout, and a failure to ask home.
-	WaitForUpload(ctx context.Context, upload PendingUpload) error
+	// WaitForUpload returns once the backup has the commit of version, or is failing. The commit has succeeded, so the only error is
+	// SQLSTATE 40003: after a cancellation other than ErrStatementTimeout, or a failure to ask home.
+	WaitForUpload(ctx context.Context, version Version) error
 	// GetUsage returns the database's current usage.
 	GetUsage(ctx context.Context) (Usage, error)
 	// Charge adds work that was done outside a transaction, such as a login. It is reported with a later request.

@@ -39,8 +39,6 @@ type TxnOptions struct {
 	Terminate func(cause error)
 	// SchemaPolicy, if set, decides what a transaction that has only read, and has no locks, does about a newer schema.
 	SchemaPolicy SchemaPolicy
-	// DeferredUpload, if set, receives what Commit would pass to Database.WaitForUpload. The caller then waits.
-	DeferredUpload *PendingUpload
 	// Recycled, if set, is a result of Begin that has been rolled back and is no longer used. Begin may reuse its memory.
 	Recycled Txn
 }

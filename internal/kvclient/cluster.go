@@ -81,12 +81,7 @@ func (c *Client) UpdateDatabase(ctx context.Context, name string, update kv.Data
 	body.SetsReadOnlyVerifier = assignIfSet(&body.Header.ReadOnlyVerifier, update.ReadOnlyVerifier)
 	body.SetsSuspension = assignIfSet(&body.Header.IsSuspended, update.IsSuspended)
 	body.SetsDeleteProtection = assignIfSet(&body.Header.IsDeleteProtected, update.IsDeleteProtected)
-	request := &message.Request{Body: body}
-	response, err := c.changeDatabase(ctx, name, request)
-	if err == nil && response.NeedsUpload {
-		err = c.waitForHeaderUpload(ctx, name, request.Incarnation, response.Version)
-	}
-	if err != nil {
+	if _, err := c.changeDatabase(ctx, name, &message.Request{Body: body}); err != nil {
 		return kv.Header{}, err
 	}
 	info, err := c.GetDatabase(ctx, name)

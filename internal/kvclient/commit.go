@@ -36,7 +36,7 @@ func (t *txn) Commit(ctx context.Context) (version kv.Version, err error) {
 		return 0, err
 	}
 	t.database.ObserveVersion(version)
-	upload := t.takePendingUpload(ctx, version)
+	upload := t.getRequiredUpload(ctx, version)
 	t.Rollback()
 	if err := t.waitForUpload(ctx, upload); err != nil {
 		return 0, err

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -37,6 +39,7 @@ type database struct {
 	operatorFlag message.Flags
 	// These count the acknowledged commits that this node is still resolving.
 	smallBacklogCount, stagedBacklogCount atomic.Int32
+	backlogWait                           singleflight.Group
 }
 
 func (c *Client) newDatabase(prefix []byte, incarnation kv.Version) *database {
@@ -108,6 +111,10 @@ func (d *database) call(ctx context.Context, clusterKey []byte, request *message
 			return err
 		case ctx.Err() != nil:
 			return context.Cause(ctx)
+		case response.IsOverBacklogLimit && request.GetType() != message.TypeAwaitBackup:
+			if err = d.waitForBacklogLimit(ctx); err == nil && onTimeout != nil {
+				err = onTimeout()
+			}
 		case onTimeout != nil:
 			err = onTimeout()
 		default:

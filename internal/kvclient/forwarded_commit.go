@@ -32,11 +32,6 @@ func (d *database) FenceForwardedCommit(ctx context.Context, id kv.ForwardedComm
 	case err != nil:
 		return nil, false, newUnknownOutcomeError(err)
 	}
-	if response.NeedsUpload {
-		if err := d.WaitForUpload(ctx, kv.PendingUpload{Version: response.Version}); err != nil {
-			return nil, false, err
-		}
-	}
 	return response.Results[0].Pairs[0].Value, true, nil
 }
 

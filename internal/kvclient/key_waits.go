@@ -29,7 +29,7 @@ func (w *lockWait) sendRequest(ctx context.Context, clusterKey []byte, request *
 // continueLockWait follows StatusRetry, and returns nil if request is to be sent again.
 func (w *lockWait) continueLockWait(request *message.Request, response *message.Response) error {
 	t := w.txn
-	if request.TxnID != 0 {
+	if request.TxnID != 0 && !response.IsOverBacklogLimit {
 		// The transaction may now have a request in the lock table.
 		t.startLease(request.TxnID)
 		if request.Locker == nil && request.GetType() == message.TypeCommit {

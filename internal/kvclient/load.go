@@ -23,12 +23,7 @@ const (
 
 // CreateDatabaseFrom implements kv.Cluster.
 func (c *Client) CreateDatabaseFrom(ctx context.Context, name string, header kv.Header, state kv.State) (kv.Header, error) {
-	create := &message.Create{Header: header}
-	header, err := c.ImportDatabase(ctx, name, create, state)
-	if err == nil && create.Content.StagedSize > 0 {
-		err = c.waitForHeaderUpload(ctx, name, header.Incarnation, header.SchemaVersion)
-	}
-	return header, err
+	return c.ImportDatabase(ctx, name, &message.Create{Header: header}, state)
 }
 
 // ImportDatabase is CreateDatabaseFrom with the header and the snapshots of create.

@@ -33,7 +33,7 @@ func (t *txn) CommitPatch(ctx context.Context, key, patch []byte, returnsValue b
 		result.Value = response.Results[0].Pairs[0].Value
 	}
 	// The wait comes last, because it can outlast the version that readCommittedValue needs.
-	if err := t.waitForUpload(ctx, t.takePendingUpload(ctx, response.Version)); err != nil {
+	if err := t.waitForUpload(ctx, t.getRequiredUpload(ctx, response.Version)); err != nil {
 		return kv.PatchResult{}, err
 	}
 	result.IsApplied = err == nil

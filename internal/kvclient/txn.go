@@ -47,8 +47,6 @@ type txn struct {
 
 	statementStart kv.Savepoint
 	homeContact    homeContact
-	// uploadVersion is the highest version of a reply with message.Response.NeedsUpload, until the end of Commit.
-	uploadVersion kv.Version
 	// requiresUpload is set by RequireUpload, and outlasts a rollback to a savepoint.
 	requiresUpload bool
 
@@ -173,9 +171,6 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	}
 	if isHome && err == nil && request.Flags&message.FlagSkipConfirm == 0 {
 		t.recordConfirmation()
-	}
-	if response.NeedsUpload {
-		t.uploadVersion = max(t.uploadVersion, response.Version)
 	}
 	if hasStatus(err, message.StatusDeadlock) && !t.locks.isInteractive() {
 		t.releaseStatementLocks()

@@ -3,6 +3,7 @@ package kvclient
 import (
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
@@ -15,24 +16,37 @@ import (
 const settingsFetchTimeout = time.Second
 
 // WaitForUpload implements kv.Database.
-func (d *database) WaitForUpload(ctx context.Context, upload kv.PendingUpload) error {
-	if upload.Version == 0 {
-		return nil
-	}
-	err := d.call(ctx, d.prefix, &message.Request{Body: new(message.AwaitBackup(upload))}, new(message.Response), nil)
-	cause := context.Cause(ctx)
-	if err != nil && upload.IsRequired && errors.Is(cause, kv.ErrStatementTimeout) {
+func (d *database) WaitForUpload(ctx context.Context, version kv.Version) error {
+	err := d.call(ctx, d.prefix, &message.Request{Body: &message.AwaitBackup{Version: version, IsRequired: true}}, new(message.Response), nil)
+	_, isAnswer := errors.AsType[message.Status](err)
+	switch cause := context.Cause(ctx); {
+	case err == nil:
+	case errors.Is(cause, kv.ErrStatementTimeout):
 		// As in PostgreSQL, the timeout does not cover a commit's wait for its durability. Home bounds the wait.
-		return d.WaitForUpload(context.WithoutCancel(ctx), upload)
-	} else if err != nil && cause != nil && (upload.IsRequired || sqlstate.HasCode(cause, sqlstate.AdminShutdown)) {
+		return d.WaitForUpload(context.WithoutCancel(ctx), version)
+	case cause != nil:
 		failure := sqlstate.Convert(newUnknownOutcomeError(cause))
 		failure.Severity = sqlstate.Convert(cause).Severity
 		return failure
-	} else if _, isAnswer := errors.AsType[message.Status](err); upload.IsRequired && err != nil && !isAnswer {
+	case !isAnswer:
 		// If home is unreachable, a forced recovery may follow, and lose the commit.
 		return newUnknownOutcomeError(err)
 	}
 	return nil
+}
+
+// waitForBacklogLimit follows message.Response.IsOverBacklogLimit. All waiters of the database share one request, whose failure
+// their own requests then report.
+func (d *database) waitForBacklogLimit(ctx context.Context) error {
+	select {
+	case <-d.backlogWait.DoChan("", func() (any, error) {
+		request := &message.Request{Body: &message.AwaitBackup{Version: math.MaxInt64}}
+		return nil, d.call(context.Background(), d.prefix, request, new(message.Response), nil)
+	}):
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
 }
 
 // RequireUpload implements kv.Txn.
@@ -51,29 +65,20 @@ func (t *txn) allowsRequiredUpload(ctx context.Context) bool {
 	return config.Settings.IsActive(clusterconfig.RequiredUploadVersion)
 }
 
-// takePendingUpload follows a successful commit at version. That is zero without writes, so RequireUpload then covers the schema.
-func (t *txn) takePendingUpload(ctx context.Context, version kv.Version) kv.PendingUpload {
-	upload := kv.PendingUpload{Version: t.uploadVersion}
-	t.uploadVersion = 0
-	if t.requiresUpload && t.allowsRequiredUpload(ctx) {
-		return kv.PendingUpload{Version: max(upload.Version, version, t.schemaVersion), IsRequired: true}
+// getRequiredUpload follows a successful commit at version, and returns zero or the argument of waitForUpload. version is zero without
+// writes, so RequireUpload then covers the schema.
+func (t *txn) getRequiredUpload(ctx context.Context, version kv.Version) kv.Version {
+	if !t.requiresUpload || !t.allowsRequiredUpload(ctx) {
+		return 0
 	}
-	return upload
+	return max(version, t.schemaVersion)
 }
 
-func (t *txn) waitForUpload(ctx context.Context, upload kv.PendingUpload) error {
-	if upload.Version == 0 {
-		return nil
-	} else if deferred := t.locks.options.DeferredUpload; deferred != nil {
-		*deferred = upload
+func (t *txn) waitForUpload(ctx context.Context, version kv.Version) error {
+	if version == 0 {
 		return nil
 	}
 	t.meter.Pause()
 	defer t.meter.Resume()
-	return t.database.WaitForUpload(ctx, upload)
-}
-
-// waitForHeaderUpload follows an operator's change of a database at version.
-func (c *Client) waitForHeaderUpload(ctx context.Context, name string, incarnation, version kv.Version) error {
-	return c.OpenChangeLog(name).openIncarnation(incarnation).WaitForUpload(ctx, kv.PendingUpload{Version: version})
+	return t.database.WaitForUpload(ctx, version)
 }

@@ -57,6 +57,8 @@ type Config struct {
 	Placement       placement.Config
 	// Backup needs only its store and its window. Without a store, the node makes no backup.
 	Backup backup.Config
+	// BackupBacklogLimit is concurrency.Config.MaxBacklogSize.
+	BackupBacklogLimit int
 
 	// FS holds DataDirectory. It defaults to the operating system's filesystem.
 	FS vfs.FS

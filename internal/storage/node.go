@@ -299,6 +299,7 @@ func (n *node) openServer(identity control.Identity) (err error) {
 		Engine: n.engine.DB, Clock: n.config.Clock, Scheduler: admission.NewProcessScheduler(), RecoveryCounter: n.config.RecoveryCounter,
 		RowCacheSize: int(memory.rowCacheSize), ScanCacheSize: int(memory.scanCacheSize), RequestMemorySize: memory.requestMemorySize,
 		Settings: n.settings.Cache, Client: n.client, Backup: n.prepareBackup(identity), Logger: n.logger, IsCongested: func() bool { return n.store.IsCongested() },
+		MaxBacklogSize: n.config.BackupBacklogLimit,
 		IsNodeLive: func(nodeID kv.NodeID) bool {
 			member, _ := n.gossip.GetView().FindMember(nodeID)
 			return member.IsLive

@@ -209,11 +209,11 @@ func (b *ListDeletions) codeFields(c *coder) { codeInteger(c, 1, &b.FinishedID) 
 // GetType implements Body.
 func (*ListDeletions) GetType() Type { return TypeListDeletions }
 
-// AwaitBackup starts an upload, and succeeds once the backup has the commit of Version, is expected to get it in time, or is failing.
-// Until then it gives StatusRetry.
+// AwaitBackup starts an upload, and succeeds once the backup has the commit of Version, is failing, or is within its backlog limit
+// for the database.
 type AwaitBackup struct {
 	Version kv.Version
-	// IsRequired excludes the expected upload.
+	// IsRequired ignores the limit.
 	IsRequired bool
 }
 

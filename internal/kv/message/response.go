@@ -124,8 +124,9 @@ type Response struct {
 	HasChanged, HasWriteLocks bool
 	// VoterCount is the number of replicas that a replicated request has been written to, or of which a majority has confirmed a read.
 	VoterCount int
-	// NeedsUpload is set for a commit that must not be acknowledged before an AwaitBackup, because its upload is expected to be late.
-	NeedsUpload bool
+	// IsOverBacklogLimit is set with StatusRetry if an AwaitBackup should precede the repetition. With any other status it is to be
+	// ignored, since nodes below clusterconfig.BacklogLimitVersion set it for a commit whose upload they expect to be late.
+	IsOverBacklogLimit bool
 	// StreamUpdates answers ReadStream and CheckStreams.
 	StreamUpdates []StreamUpdate
 
@@ -181,7 +182,7 @@ func (r *Response) codeFields(c *coder) {
 	codeInteger(c, 13, &r.ContendedIndexes)
 	codeBool(c, 20, &r.IsOverWriteVolume)
 	codeInteger(c, 21, &r.VoterCount)
-	codeBool(c, 22, &r.NeedsUpload)
+	codeBool(c, 22, &r.IsOverBacklogLimit)
 	codeRecords(c, 23, &r.StreamUpdates, codeStreamUpdate)
 	codeInteger(c, 24, &r.BudgetLevel)
 	// Tag 30 is reserved.

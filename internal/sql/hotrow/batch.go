@@ -47,8 +47,6 @@ type batch struct {
 	hasClaim, isContended bool
 	// fallback is the outcome of the members after a panic.
 	fallback error
-	// upload is awaited by each member, so that a cancellation ends only its own wait.
-	upload kv.PendingUpload
 }
 
 // runBatch holds the claim of row, whose key firstRead locks. ctx ends if no statement is waiting for the lock, or
@@ -60,7 +58,7 @@ func (q *Queues) runBatch(ctx context.Context, row uint64, firstRead kv.Read, se
 	}
 	b.meter.Start(context.Background())
 	b.txn = batchTxn{
-		Txn:      q.Database.Storage.Begin(kv.TxnOptions{SchemaVersion: b.schemaVersion, Meter: b.meter, SessionID: sessionID, DeferredUpload: &b.upload}),
+		Txn:      q.Database.Storage.Begin(kv.TxnOptions{SchemaVersion: b.schemaVersion, Meter: b.meter, SessionID: sessionID}),
 		database: q.Database.Storage, meter: b.meter, ctx: ctx,
 	}
 	defer b.close()
@@ -139,7 +137,7 @@ func (b *batch) finish(version kv.Version, err error) {
 	if err == nil {
 		b.queues.Node.BatchedCount.Add(float64(len(b.members)))
 	}
-	outcome := Outcome{Version: version, Cost: b.meter.GetTotalCost() / admission.Cost(max(1, len(b.members))), IsContended: b.isContended, upload: b.upload}
+	outcome := Outcome{Version: version, Cost: b.meter.GetTotalCost() / admission.Cost(max(1, len(b.members))), IsContended: b.isContended}
 	for _, finished := range b.members {
 		outcome.Err = err
 		if err == nil {

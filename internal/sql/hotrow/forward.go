@@ -135,7 +135,7 @@ func (q *Queues) acceptOutcome(ctx context.Context, request *Request, outcome Ou
 	if errors.Is(outcome.Err, transaction.ErrNotBatched) && ctx.Err() != nil {
 		outcome.Err = context.Cause(ctx)
 	}
-	return q.waitForUpload(ctx, outcome)
+	return outcome
 }
 
 // callOwner asks the owner to withdraw the statement when ctx ends, which spares storage a fence. It abandons the call only
@@ -155,7 +155,7 @@ func (q *Queues) callOwner(ctx context.Context, owner string, request *Request, 
 	return q.Node.Peers.Call(callContext, owner, rpc.MethodForward, request.Append(nil))
 }
 
-// RunForwarded is RunInBatch for a statement of another node, which can withdraw it, and which waits for the upload.
+// RunForwarded is RunInBatch for a statement of another node, which can withdraw it.
 func (q *Queues) RunForwarded(id kv.ForwardedCommitID, statement Statement) Outcome {
 	ctx, cancel := context.WithCancelCause(context.Background())
 	q.mutex.Lock()
@@ -165,7 +165,7 @@ func (q *Queues) RunForwarded(id kv.ForwardedCommitID, statement Statement) Outc
 	q.withdrawals[id] = cancel
 	q.mutex.Unlock()
 	defer q.Withdraw(id)
-	return q.commitInBatch(ctx, statement)
+	return q.RunInBatch(ctx, statement)
 }
 
 // Withdraw cancels a forwarded statement.

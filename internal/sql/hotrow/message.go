@@ -82,7 +82,8 @@ func EncodeReply(result []byte, outcome Outcome) []byte {
 	}
 	const fixedSize = 32
 	reply := codec.AppendUint(codec.AppendUint(make([]byte, 0, fixedSize+len(result)), status), outcome.Version)
-	reply = codec.AppendUint(reply, outcome.upload.Version)
+	// Earlier releases have a version here whose upload the caller awaits.
+	reply = codec.AppendUint(reply, uint64(0))
 	return codec.AppendBytes(codec.AppendBool(codec.AppendInt(reply, int64(outcome.Cost)), outcome.IsContended), result)
 }
 
@@ -90,7 +91,7 @@ func decodeReply(encoded []byte) (result []byte, outcome Outcome, err error) {
 	d := codec.NewDecoder(encoded)
 	status := d.ReadUint()
 	outcome.Version = kv.Version(d.ReadUint())
-	outcome.upload = kv.PendingUpload{Version: kv.Version(d.ReadUint())}
+	d.ReadUint()
 	outcome.Cost, outcome.IsContended = admission.Cost(d.ReadInt()), d.ReadBool()
 	switch result = d.ReadBytes(); {
 	case d.Err() != nil || status >= uint64(len(statusErrors)):

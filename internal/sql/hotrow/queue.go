@@ -96,8 +96,6 @@ type Outcome struct {
 	Cost    admission.Cost
 	// IsContended is set if other statements were updating the row.
 	IsContended bool
-	// upload is awaited on the node of the statement's client.
-	upload kv.PendingUpload
 }
 
 type member struct {
@@ -281,17 +279,6 @@ func (q *Queues) interruptBatch(taken *member) {
 // RunInBatch queues a statement on this node. Another goroutine uses its session until this returns, so the caller has
 // paused the session's meter.
 func (q *Queues) RunInBatch(ctx context.Context, statement Statement) Outcome {
-	return q.waitForUpload(ctx, q.commitInBatch(ctx, statement))
-}
-
-func (q *Queues) waitForUpload(ctx context.Context, outcome Outcome) Outcome {
-	if outcome.Err == nil {
-		outcome.Err = q.Database.Storage.WaitForUpload(ctx, outcome.upload)
-	}
-	return outcome
-}
-
-func (q *Queues) commitInBatch(ctx context.Context, statement Statement) Outcome {
 	row := hashKey(statement.Row.Start)
 	queued := &member{Statement: statement, ctx: ctx, outcome: make(chan Outcome, 1), queuedAt: clock.System.Now(), isLate: true}
 	q.mutex.Lock()

@@ -2,6 +2,7 @@ package concurrency
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -24,16 +25,10 @@ type BackupListener interface {
 	// ObserveLeadership reports a span whose earlier work Server.ListBackupWork finds.
 	ObserveLeadership(span keys.Span)
 	// ObserveChange reports a database whose backup lacks changes from pendingTime on. It is not called for later ones
-	// until a message.AdvanceBackup. If isUrgent is set, a reader waits.
+	// until a message.AdvanceBackup. If isUrgent is set, the upload should not wait for the next round.
 	ObserveChange(name string, pendingTime int64, isUrgent bool)
-	// ExpediteUpload reports whether a database's commits should wait for the upload of its changes from pendingTime on.
+	// ExpediteUpload moves a database's upload to the front, and reports whether the store has worked since pendingTime.
 	ExpediteUpload(name string, pendingTime int64) bool
-	// GetUploadRate returns the bytes per second that the link to the store is expected to carry, at least one.
-	GetUploadRate() int64
-	// GetTrustedUploadRate is a positive rate of at most GetUploadRate that allows for a slowdown since the last measurement.
-	GetTrustedUploadRate() int64
-	// RequestRateProbe reports that small commits will soon wait unless GetUploadRate rises.
-	RequestRateProbe()
 	// IsOtherStore reports whether the node's backup store is known not to have the identity storeID.
 	IsOtherStore(storeID uint64) bool
 	// ObserveDeletion reports an applied deletion. state describes what the store lacks until it has the tombstone.
@@ -57,24 +52,54 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 		version = home.leader.issueVersionLocked()
 	}
 	home.loggedAt = max(home.loggedAt, version)
-	state, change, size := home.backup, a.describeChange(pending, version), 0
+	state, change, isUrgent := home.backup, a.describeChange(pending, version), false
 	if listener != nil {
 		change.Time = home.dateChangeLocked(version, listener.GetWallTime().UnixMicro())
-		home.outcomeWindow.AddChange(version, a.writer.LogChange(a.tenant.prefix, &change, pending.mutations, pending.deltas, pending.loggedCommitID))
-		size = a.addToBacklogLocked(pending, &change)
+		size := a.writer.LogChange(a.tenant.prefix, &change, pending.mutations, pending.deltas, pending.loggedCommitID)
+		home.outcomeWindow.AddChange(version, size)
+		isUrgent = home.addToBacklogLocked(backlogPart{lastVersion: version, size: size + home.measureChunksLocked(&change)}, a.now)
 	} else {
 		change.Time, state.HasGap = time.Now().UnixMicro(), true
 	}
 	if state.PendingVersion == 0 {
 		state.PendingVersion, state.PendingTime = version, change.Time
-		home.reportChangeWhenApplied(pending, change.Time)
+		// The image of a database that is in use precedes those of the idle ones.
+		home.reportChangeWhenApplied(pending, change.Time, isUrgent || home.needsImageLocked())
+	} else if isUrgent {
+		home.reportChangeWhenApplied(pending, state.PendingTime, true)
 	}
 	// A two-phase commit is logged after commits with higher versions.
 	state.PendingVersion = min(state.PendingVersion, version)
 	state.WasSplit = state.WasSplit || bytes.HasPrefix(home.leader.span.End, a.tenant.prefix)
 	a.setBackupStateLocked(pending, state)
-	a.holdAcknowledgmentLocked(pending, version, size)
 	return version
+}
+
+// dateChangeLocked returns the time of the change of version that is logged at now. A two-phase commit gets that of the first
+// commit that has overtaken it, so that the times ascend with the versions.
+func (v *view) dateChangeLocked(version kv.Version, now int64) int64 {
+	for _, undecided := range v.registrations {
+		if undecided.version == version {
+			now = cmp.Or(undecided.overtakenTime, now)
+		}
+	}
+	for _, undecided := range v.registrations {
+		if undecided.version != 0 && undecided.version < version {
+			undecided.overtakenTime = cmp.Or(undecided.overtakenTime, now)
+		}
+	}
+	return now
+}
+
+// needsImageLocked reports whether the database's changes wait for the base image that replaces a chain of storage format 2,
+// or one in a former store.
+func (v *view) needsImageLocked() bool {
+	return v.isInFormerStoreLocked() || v.backup.ReplayCost >= message.UntrustedReplayCost
+}
+
+func (v *view) isInFormerStoreLocked() bool {
+	listener := v.leader.server.config.Backup
+	return v.backup.StoreID != 0 && listener != nil && listener.IsOtherStore(v.backup.StoreID)
 }
 
 func (a *attempt) describeChange(pending *proposal, version kv.Version) message.Change {
@@ -120,9 +145,9 @@ func (a *attempt) logDeletionLocked(pending *proposal, version kv.Version) {
 	a.recordUploadLocked(newVersion)
 }
 
-func (v *view) reportChangeWhenApplied(pending *proposal, pendingTime int64) {
+func (v *view) reportChangeWhenApplied(pending *proposal, pendingTime int64, isUrgent bool) {
 	if listener := v.leader.server.config.Backup; listener != nil {
-		pending.reportToBackup = func() { listener.ObserveChange(keys.GetDatabaseName(v.tenant.prefix), pendingTime, false) }
+		pending.reportToBackup = func() { listener.ObserveChange(keys.GetDatabaseName(v.tenant.prefix), pendingTime, isUrgent) }
 	}
 }
 
@@ -172,13 +197,12 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 		return message.StatusNotFound
 	}
 	var state message.BackupState
-	var resolved, excessVersion, gapVersion kv.Version
+	var resolved, gapVersion kv.Version
 	var usage kv.Usage
 	_ = a.withLock(func() error {
 		a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
 		state, resolved, usage = a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
-		a.recordLogReadLocked()
-		excessVersion, gapVersion = a.view.backlog.excessVersion, a.view.gapVersion
+		gapVersion = a.view.gapVersion
 		return nil
 	})
 
@@ -189,7 +213,7 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 		if state.HasGap && (a.server.config.Backup == nil || read.After < gapVersion) {
 			return message.StatusTooOld
 		}
-		pendingVersion, isLogged, excessVersion = read.After+1, true, 0
+		pendingVersion, isLogged = read.After+1, true
 	}
 	// A forced recovery makes the version clock skip many epochs.
 	a.view.leader.mutex.Lock()
@@ -198,9 +222,6 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	if start := max(firstVersion, read.After+1); isLogged && start <= resolved {
 		// A continued read stays in the epoch of its first page.
 		end := min(resolved, mvcc.GetEpochEnd(max(firstVersion, read.After)))
-		if max(firstVersion, read.After) < excessVersion {
-			end = min(end, excessVersion-1)
-		}
 		changes, end, err := a.reader.ReadChanges(a.tenant.prefix, start, end)
 		if err != nil {
 			return err

@@ -25,9 +25,6 @@ func (a *attempt) commitOnce() error {
 		return err
 	}
 	commit, isOnePhase := a.request.Body.(*message.Commit)
-	if isFound && err == nil && (!isOnePhase || hasRestoredWrite(commit.Mutations)) {
-		a.repeatAcknowledgmentHold()
-	}
 	if isFound || isOnePhase && commit.HasNoLease && !errors.Is(err, message.StatusRetry) {
 		if err := a.withLock(a.releaseLocksLocked); err != nil {
 			return err
@@ -125,7 +122,7 @@ func (a *attempt) commit(commit *message.Commit) error {
 			}
 			return a.checkUnreservedCommitLocked(&commit.Decision, sizeDelta)
 		},
-		returnsValue: commit.ReturnsValue, deltas: deltas, omittedSize: omittedSize,
+		returnsValue: commit.ReturnsValue, deltas: deltas,
 		undos: make([][]byte, len(commit.Mutations)), sizeDelta: sizeDelta, usageDelta: sizeDelta,
 	}
 	return a.propose(pending, newVersion, func(version kv.Version) {

@@ -57,11 +57,12 @@ func (a *attempt) advanceBackup(advance *message.AdvanceBackup) error {
 		if home.backup.Cursor == advance.Cursor && home.backup.StoreID == advance.ExpectedStoreID {
 			a.writeExtents(advance.DatabaseID, advance.Extents...)
 			a.setBackupStateLocked(pending, home.getAdvancedStateLocked(advance))
-			a.recordUploadLocked(advance.ResolvedVersion)
+			// Without a pending version, no change remains.
+			a.recordUploadLocked(cmp.Or(home.backup.PendingVersion, newVersion) - 1)
 		}
 		// A former leader can record an upload to another store after this leader has searched for work.
 		if home.backup.PendingVersion != 0 || home.isInFormerStoreLocked() {
-			home.reportChangeWhenApplied(pending, home.backup.PendingTime)
+			home.reportChangeWhenApplied(pending, home.backup.PendingTime, home.backlog.size >= urgentBacklogSize)
 		}
 	})
 }

@@ -28,7 +28,6 @@ func (a *attempt) fence(*message.Fence) error {
 	version, reply, err := a.reader.FindOutcomeWithReply(a.tenant.prefix, id, kv.Version(id[0]))
 	if err != nil || version != 0 {
 		a.response.Version, a.response.Results = version, []kv.Result{{Pairs: []kv.Pair{{Value: reply}}}}
-		a.repeatAcknowledgmentHold()
 		return err
 	}
 	a.response.Status = message.StatusAborted

@@ -328,10 +328,10 @@ func (a *attempt) admitAndEvaluate() error {
 		return err
 	}
 	err := a.withLock(func() error {
-		if err := a.admitLocked(); err != nil {
+		if err := a.applyBacklogLimitLocked(); err != nil {
 			return err
 		}
-		return a.waitForBackupLocked()
+		return a.admitLocked()
 	})
 	if err != nil {
 		return err

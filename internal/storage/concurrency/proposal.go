@@ -44,9 +44,8 @@ type proposal struct {
 	mutations []message.Mutation
 	// undos holds the mvcc.Record.Undo of each mutation of a one-phase commit.
 	undos [][]byte
-	// deltas is nil, or holds the result of mvcc.MakeLoggedDelta for each mutation. They are omittedSize shorter than their values.
-	deltas      [][]byte
-	omittedSize int
+	// deltas is nil, or holds the result of mvcc.MakeLoggedDelta for each mutation.
+	deltas [][]byte
 	// isOnePhase is set if the mutations take effect with the command, and not as the resolution of intents.
 	isOnePhase bool
 	// checkLocked, if set, can refuse the command in the same critical section that orders it.
@@ -176,7 +175,7 @@ func (a *attempt) propose(pending *proposal, version kv.Version, writeLocked fun
 		Status: a.response.Status, Version: max(version, a.response.Version), Cost: a.reader.Cost, Details: a.response.Details,
 		StorageBytes: current.usage.StorageBytes, MaxStorageSize: a.response.MaxStorageSize, Token: a.response.Token,
 		IsOverWriteVolume: a.response.IsOverWriteVolume, ContendedIndexes: a.response.ContendedIndexes, VoterCount: voterCount,
-		NeedsUpload: a.response.NeedsUpload, BudgetLevel: a.response.BudgetLevel,
+		BudgetLevel: a.response.BudgetLevel,
 	}
 	if pending.returnsValue {
 		pending.response.Results = []kv.Result{{Pairs: []kv.Pair{{Value: pending.mutations[0].Value}}}}

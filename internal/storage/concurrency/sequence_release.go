@@ -16,7 +16,7 @@ import (
 func (s *Server) evictIdleTenant(candidate *tenant, now time.Duration) {
 	var releases []sequenceRelease
 	s.evictTenant(candidate, func() bool {
-		if now-candidate.lastUsedAt < maintenanceInterval {
+		if home := candidate.findHomeLocked(); now-candidate.lastUsedAt < maintenanceInterval || home != nil && home.backlog.isLarge() {
 			return false
 		}
 		releases = candidate.takeSequenceReleasesLocked()

@@ -70,8 +70,5 @@ func (a *attempt) tryRepeatStoredAllocation(advance *message.AdvanceSequence, ca
 	details := a.getDetails()
 	details.SequenceState.LastValue = cache.history[index].state.LastValue - int64(advance.Count-1)*advance.Sequence.Increment
 	details.Count, details.SequenceVersion, details.IsSequenceStored = advance.Count, storedVersion, true
-	if a.view.isHome {
-		a.repeatAcknowledgmentHold()
-	}
 	return true
 }

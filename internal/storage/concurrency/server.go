@@ -49,6 +49,9 @@ type Config struct {
 	Settings *clusterconfig.Cache
 	// Backup, if set, makes the node keep a change log.
 	Backup BackupListener
+	// MaxBacklogSize is the bytes of logged changes that the backup may lack before the heaviest writers wait. It defaults to
+	// DefaultMaxBacklogSize.
+	MaxBacklogSize int
 	// IsCongested, if set, reports whether an engine that this node replicates to is close to a write stall.
 	IsCongested func() bool
 	// IsNodeLive, if set, gives the failure detector's opinion of a storage node.
@@ -115,6 +118,7 @@ func NewServer(config Config) (*Server, error) {
 	config.Settings = cmp.Or(config.Settings, clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion)))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.HistoryRetention = cmp.Or(config.HistoryRetention, DefaultHistoryRetention)
+	config.MaxBacklogSize = cmp.Or(config.MaxBacklogSize, DefaultMaxBacklogSize)
 	config.RequestMemorySize = cmp.Or(config.RequestMemorySize, 256<<20)
 	if config.Random == nil {
 		config.Random = rand.Uint64
@@ -124,7 +128,7 @@ func NewServer(config Config) (*Server, error) {
 		return nil, err
 	}
 	server := &Server{config: config, history: history, cache: mvcc.NewCache(cmp.Or(config.RowCacheSize, 256<<20)), tenants: map[string]*tenant{}}
-	server.freezes = map[kv.RangeID]*lockFreeze{}
+	server.freezes, server.backlog.sizes = map[kv.RangeID]*lockFreeze{}, map[*view]int{}
 	server.scanCache = mvcc.NewScanCache(cmp.Or(config.ScanCacheSize, 256<<20))
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.workers = workerpool.New(server.ctx.Done())
@@ -244,6 +248,7 @@ func (s *Server) StopLeadership(leadership replica.Leadership) {
 	index, isFound := slices.BinarySearchFunc(s.leaders, leadership.GetDescriptor().Span.Start, compareLeaderStart)
 	if isFound && s.leaders[index].leadership == leadership {
 		s.leaders[index].isStopped.Store(true)
+		s.backlog.removeLeader(s.leaders[index])
 		s.leaders = slices.Delete(s.leaders, index, index+1)
 	}
 }

@@ -28,11 +28,9 @@ type registration struct {
 	// version is zero until all intents are in place.
 	version           kv.Version
 	ownsHeaderBarrier bool
-	isStaged          bool
 	size              int
 	// overtakenTime, unless it is zero, is the time of the first logged change with a higher one.
-	overtakenTime     int64
-	hasLongValidation bool
+	overtakenTime int64
 	// writtenBefore bounds the writes of the commits with a lower version.
 	writtenBefore versionBounds
 	// isDeciding is set once the decision is being evaluated, which no one else may then prevent.
@@ -90,7 +88,7 @@ func (a *attempt) register(register *message.Register) error {
 	request := &a.request
 	started := &registration{
 		id: message.CommitID{uint64(a.appliedVersion), a.server.config.Random()}, spans: register.Spans, expiresAt: a.now + locktable.LeaseDuration,
-		isStaged: register.IsStaged, size: register.Size,
+		size: register.Size,
 	}
 	err := a.withLock(func() error {
 		if !a.hasLocker() {
@@ -206,7 +204,6 @@ func (a *attempt) takeVersion(body *message.TakeVersion) error {
 			a.view.leader.mutex.Lock()
 			own.version = a.view.leader.issueVersionLocked()
 			a.view.leader.mutex.Unlock()
-			own.hasLongValidation = body.HasLongValidation
 			a.view.writtenAt.copyTo(&own.writtenBefore)
 			for _, span := range own.spans {
 				a.view.writtenAt.raise(span.Start, own.version)

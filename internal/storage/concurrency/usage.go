@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -29,7 +30,8 @@ type usageRecord struct {
 	volume  admission.WriteVolume
 	// storedAt is the version clock when limiter and volume were current.
 	storedAt kv.Version
-	excess   backupExcess
+	// backlog is the last backupBacklog.summarize.
+	backlog backlogPart
 	// lowDiskWrites is not stored.
 	lowDiskWrites lowDiskWrites
 }
@@ -58,7 +60,7 @@ func decodeUsage(value []byte) (usageRecord, message.BackupState, error) {
 		backup.ReplayCost += message.UntrustedReplayCost
 	}
 	if decoder.HasMore() {
-		record.excess = backupExcess{excessVersion: kv.Version(decoder.ReadUint()), excessSize: int(decoder.ReadInt())}
+		record.backlog = backlogPart{lastVersion: kv.Version(decoder.ReadUint()), size: int(decoder.ReadInt())}
 	}
 	if decoder.HasMore() {
 		limiter := &record.limiter
@@ -76,8 +78,8 @@ func (r *usageRecord) encode(backup *message.BackupState) []byte {
 	value = stored.Append(codec.AppendInt(value, r.volume.Size/volumeUnitSize))
 	isTrusted := backup.ReplayCost < message.UntrustedReplayCost
 	hasAutoscaled := r.limiter != admission.LimiterState{Deficit: r.limiter.Deficit}
-	if r.excess.excessVersion != 0 || hasAutoscaled {
-		value = codec.AppendInt(codec.AppendUint(codec.AppendBool(value, isTrusted), r.excess.excessVersion), int64(r.excess.excessSize))
+	if r.backlog.lastVersion != 0 || hasAutoscaled {
+		value = codec.AppendInt(codec.AppendUint(codec.AppendBool(value, isTrusted), r.backlog.lastVersion), int64(r.backlog.size))
 		if hasAutoscaled {
 			value = codec.AppendInt(codec.AppendInt(codec.AppendInt(value, int64(r.limiter.ExpensiveDeficit)), int64(r.limiter.ExcessCost)), int64(r.limiter.WindowAge))
 		}
@@ -98,7 +100,10 @@ func (v *view) getUsageLocked() kv.Usage {
 // takeUsageLocked returns the stored key and value of the current usage, which the caller proposes.
 func (v *view) takeUsageLocked() kv.Pair {
 	v.usage.Usage, v.usage.limiter, v.usage.storedAt = v.getUsageLocked(), v.tenant.bucket.GetState(), v.leader.server.history.Now()
-	v.tenant.unstoredUsage, v.usage.excess = kv.Usage{}, v.backlog.backupExcess
+	v.tenant.unstoredUsage, v.usage.backlog = kv.Usage{}, backlogPart{}
+	if v.backlog.isLarge() && v.leader.server.config.Settings.IsActive(clusterconfig.BacklogLimitVersion) {
+		v.usage.backlog = v.backlog.summarize()
+	}
 	if volume := &v.usage.volume; volume.Size >= volumeUnitSize {
 		volume.Add(v.tenant.bucketBudget, 0, v.leader.server.config.Clock.Now())
 	}

@@ -23,7 +23,7 @@ func TestUsageOfFormat2KeepsItsEncodingUntilABaseImage(t *testing.T) {
 }
 
 func TestUsageKeepsItsExcessInEveryBackupState(t *testing.T) {
-	expected := usageRecord{excess: backupExcess{excessVersion: 5, excessSize: 6}}
+	expected := usageRecord{backlog: backlogPart{lastVersion: 5, size: 6}}
 	for _, expectedBackup := range []message.BackupState{{PendingVersion: 4}, {StoreID: 1}, {StoreID: 1, ReplayCost: message.UntrustedReplayCost}} {
 		record, backup, err := decodeUsage(expected.encode(&expectedBackup))
 		require.NoError(t, err)

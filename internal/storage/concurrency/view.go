@@ -60,8 +60,7 @@ type view struct {
 	outcomeWindow mvcc.OutcomeWindow
 	// gapVersion is an upper bound on the versions of message.MarkBackupGap and of unlogged changes. An earlier image closes no gap.
 	gapVersion kv.Version
-	// backlog measures the changes for whose upload commits may wait.
-	backlog backupBacklog
+	backlog    backupBacklog
 	// durableUsage is a usage that is known to be applied.
 	durableUsage kv.Usage
 
@@ -121,7 +120,9 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 		return nil, err
 	}
 	loaded.durableUsage = loaded.usage.Usage
-	loaded.backlog.inheritExcess(loaded.usage.excess)
+	if inherited := loaded.usage.backlog; inherited.size > 0 && loaded.backup.PendingVersion != 0 && rangeLeader.server.config.Backup != nil {
+		loaded.addToBacklogLocked(inherited, now)
+	}
 	loaded.restoreBucketLocked(now)
 	return loaded, nil
 }

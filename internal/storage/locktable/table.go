@@ -156,6 +156,9 @@ func (o *Owner) GetToken() uint64 {
 // succeed. The owner may be nil.
 func (o *Owner) IsWritingBlock() bool { return o != nil && o.hasWrites && o.locker.Class != 0 }
 
+// HasWrites reports whether the owner, which may be nil, has written or taken more than read locks.
+func (o *Owner) HasWrites() bool { return o != nil && o.hasWrites }
+
 // HasWritingBlock reports whether IsWritingBlock holds for any owner. The table may be nil.
 func (t *Table) HasWritingBlock() bool {
 	return t != nil && slices.ContainsFunc(t.listOwners(), (*Owner).IsWritingBlock)

@@ -26,12 +26,6 @@ func (backupListener) ObserveChange(string, int64, bool) {}
 
 func (backupListener) ExpediteUpload(string, int64) bool { return false }
 
-func (backupListener) RequestRateProbe() {}
-
-func (backupListener) GetUploadRate() int64 { return 1 << 20 }
-
-func (l backupListener) GetTrustedUploadRate() int64 { return l.GetUploadRate() }
-
 func (backupListener) IsOtherStore(uint64) bool { return false }
 
 func (backupListener) ObserveDeletion(string, kv.Version, message.BackupState) {}

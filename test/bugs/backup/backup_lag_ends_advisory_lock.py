@@ -43,7 +43,7 @@ def write_data(connection):
 
 def check():
     with Minio(BASE_PORT + 95) as minio, LinkLimiter(BASE_PORT + 96, minio.port) as link:
-        with Cluster("--backup-url", minio.get_url(link.port)) as cluster:
+        with Cluster("--backup-url", minio.get_url(link.port), "--storage-flag=--backup-backlog-limit=8MiB") as cluster:
             cluster.create_database("shop")
             writer = cluster.connect("shop")
             writer.execute("CREATE TABLE item (id serial PRIMARY KEY, content bytea); CREATE TABLE heartbeat (id serial PRIMARY KEY)")

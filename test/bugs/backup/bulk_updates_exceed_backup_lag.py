@@ -1,4 +1,4 @@
-"""Promise: every commit reaches the store within 10 s, and a fleet restore lacks at most 10 s.
+"""Target (docs/backup.md, Lag): every commit reaches the store within 10 s, and a fleet restore lacks at most 10 s.
 
 Eight databases each rewrite 40,000 rows in a loop, and record a heartbeat every 0.5 s. A ninth has only the heartbeat. The cluster
 is lost when its lag reaches 13 s, or after 60 s. No other fault is involved. CONTROL=1 rewrites 400 rows.

@@ -1,16 +1,15 @@
-"""Promise: every commit reaches the store within 10 s.
+"""Promise (docs/backup.md, Lag): a late commit reaches the store, and `restorable_through` does not pass it before.
 
-The link to a healthy store carries 8 Mbit/s. A commit of 16 MB awaits its upload when its query node dies and the leadership moves. The database then
-commits one small row, and the cluster is lost 11 s later. CONTROL=1 keeps the leader.
+The link to a healthy store carries 8 Mbit/s. A commit of 16 MB is being uploaded when its query node dies and the leadership moves. The database then
+commits one small row, and the cluster is lost once `restorable_through` has passed that. CONTROL=1 keeps the leader.
 """
 import contextlib
 import os
 import threading
-import time
 
 import psycopg
 
-from backup_helpers import Minio, run_restore, wait_for_upload
+from backup_helpers import Minio, run_restore, wait_for_upload, wait_until_restorable
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case, wait_until
 from helpers import get_leader, transfer_leadership
 from link_limiter import LinkLimiter
@@ -37,12 +36,12 @@ def check():
                 leader = get_leader(cluster, "shop")
                 transfer_leadership(cluster, "shop", next(node for node in cluster.get_nodes("storage") if node is not leader))
             connection.execute("INSERT INTO item VALUES (0)")
-            time.sleep(11)
+            wait_until_restorable(cluster)
             cluster.kill_all()
         with Cluster("--backup-url", minio.get_url()) as cluster:
             assert run_restore(cluster, minio.get_url())[0] == 0
             if not cluster.connect("shop").execute("SELECT FROM item WHERE id = 0").rowcount:
-                return "`backup restore` lacks a commit that was acknowledged 11 s before the loss of the cluster"
+                return "`backup restore` lacks a commit from before `restorable_through`"
 
 
 run_case(check)

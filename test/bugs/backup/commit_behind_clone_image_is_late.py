@@ -1,12 +1,11 @@
-"""Promise: every commit reaches the store within 10 s.
+"""Promise (docs/backup.md, Lag): a late commit reaches the store, and `restorable_through` does not pass it before.
 
-The link to a healthy store carries 8 Mbit/s. A database of 16 MB is cloned, the clone commits one small row, and the cluster is lost 11 s later.
+The link to a healthy store carries 8 Mbit/s. A database of 16 MB is cloned, the clone commits one small row, and the cluster is lost once `restorable_through` has passed that.
 CONTROL=1 clones 1 MB.
 """
 import os
-import time
 
-from backup_helpers import Minio, run_restore, wait_for_upload
+from backup_helpers import Minio, run_restore, wait_for_upload, wait_until_restorable
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
 from link_limiter import LinkLimiter
 
@@ -23,12 +22,12 @@ def check():
             wait_for_upload(cluster)
             cluster.create_database("shop", source={"database": "source"})
             cluster.connect("shop").execute("INSERT INTO item VALUES (0)")
-            time.sleep(11)
+            wait_until_restorable(cluster)
             cluster.kill_all()
         with Cluster("--backup-url", minio.get_url()) as cluster:
             assert run_restore(cluster, minio.get_url())[0] == 0
             if cluster.call_admin("GET", "/v1/databases/shop")[0] != 200 or not cluster.connect("shop").execute("SELECT FROM item WHERE id = 0").rowcount:
-                return "`backup restore` lacks a commit of a clone that was acknowledged 11 s before the loss of the cluster"
+                return "`backup restore` lacks a commit of a clone from before `restorable_through`"
 
 
 run_case(check)

@@ -1,11 +1,10 @@
-"""Promise: every commit reaches the store within 10 s.
+"""Promise (docs/backup.md, Lag): a late commit reaches the store, and `restorable_through` does not pass it before.
 
-A cluster with a database of 25 MB gets another store, whose link carries 1 MB/s. The database commits one small row, and the cluster is lost 11 s later.
+A cluster with a database of 25 MB gets another store, whose link carries 1 MB/s. The database commits one small row, and the cluster is lost once `restorable_through` has passed that.
 With CONTROL=1 the database has 1 MB.
 """
 import os
 import tempfile
-import time
 
 from backup_helpers import Minio, check_last_commits, wait_for_upload
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
@@ -25,7 +24,6 @@ def check():
             wait_for_upload(cluster)
             set_store(cluster, minio.get_url(link.port), "--abandon-former")
             cluster.connect("shop").execute("INSERT INTO item VALUES (0)")
-            time.sleep(11)
             return check_last_commits(cluster, minio.get_url())
 
 

@@ -1,12 +1,11 @@
-"""Promise R11/R15: the store has every commit but those of the last 10 s.
+"""Promise (docs/backup.md, Lag): a late commit reaches the store, and `restorable_through` does not pass it before.
 
 The link to a healthy store carries a constant 2 MB/s. The operator creates 20 clones of a template of 3 MB, and each commits one small row.
-The cluster is lost 15 s later. CONTROL=1 waits for the upload of each clone before it creates the next.
+The cluster is lost once `restorable_through` has passed that. CONTROL=1 waits for the upload of each clone before it creates the next.
 """
 import os
-import time
 
-from backup_helpers import Minio, run_restore, wait_for_upload
+from backup_helpers import Minio, run_restore, wait_for_upload, wait_until_restorable
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
 from link_limiter import LinkLimiter
 
@@ -29,7 +28,7 @@ def check():
                     assert cluster.call_admin("POST", f"/v1/databases/{name}/snapshots", {})[0] == 201
                 with cluster.connect(name) as connection:
                     connection.execute("INSERT INTO item VALUES (0)")
-            time.sleep(15)
+            wait_until_restorable(cluster)
             cluster.kill_all()
         with Cluster("--backup-url", minio.get_url()) as cluster:
             exit_status = run_restore(cluster, minio.get_url())[0]
@@ -37,7 +36,7 @@ def check():
             late_count = sum(name in missing_names or not cluster.connect(name).execute("SELECT FROM item WHERE id = 0").rowcount for name in NAMES)
             if late_count:
                 return (f"`backup restore` exited with {exit_status}, and lacks {late_count} of {len(NAMES)} commits that were acknowledged "
-                        f"at least 15 s before the loss of the cluster; {len(missing_names)} databases are missing")
+                        f"before `restorable_through`; {len(missing_names)} databases are missing")
 
 
 run_case(check)

@@ -1,12 +1,11 @@
-"""Promise: every commit reaches the store within 10 s.
+"""Promise (docs/backup.md, Lag): a late commit reaches the store, and `restorable_through` does not pass it before.
 
 b8828e1 creates 30 databases of 700 kB. After the upgrade, the link to a healthy store carries 8 Mbit/s. Each database commits one small row, which
-needs a base image, and the cluster is lost 11 s later. CONTROL=1 creates them after the upgrade.
+needs a base image, and the cluster is lost once `restorable_through` has passed that. CONTROL=1 creates them after the upgrade.
 """
 import os
-import time
 
-from backup_helpers import Minio, run_restore, wait_for_upload
+from backup_helpers import Minio, run_restore, wait_for_upload, wait_until_restorable
 from cluster import BALTRADB, BASE_PORT, Cluster, IS_CONTROL, run_case
 from link_limiter import LinkLimiter
 
@@ -28,12 +27,12 @@ def check():
             for name in NAMES:
                 with cluster.connect(name) as connection:
                     connection.execute("INSERT INTO item VALUES (0)")
-            time.sleep(11)
+            wait_until_restorable(cluster)
             cluster.kill_all()
         with Cluster("--backup-url", minio.get_url()) as cluster:
             assert run_restore(cluster, minio.get_url())[0] == 0
             if late_count := sum(not cluster.connect(name).execute("SELECT FROM item WHERE id = 0").rowcount for name in NAMES):
-                return f"`backup restore` lacks commits of {late_count} databases that were acknowledged 11 s before the loss of the cluster"
+                return f"`backup restore` lacks commits of {late_count} databases from before `restorable_through`"
 
 
 run_case(check)

@@ -1,7 +1,7 @@
-"""Promise: every commit reaches the store within 10 s.
+"""Promise (docs/backup.md, Lag): a late commit reaches the store, and `restorable_through` does not pass it before.
 
 One statement reads a table many times, and writes over 1 MiB. Another connection changes that table, so the commit validates all of those reads.
-A small commit during that validation is acknowledged, and the cluster is lost 11 s later. CONTROL=1 reads the table once.
+A small commit during that validation is acknowledged, and the cluster is lost once `restorable_through` has passed that. CONTROL=1 reads the table once.
 """
 import concurrent.futures
 import os
@@ -30,7 +30,6 @@ def check():
             connection.execute("INSERT INTO item VALUES (1)")
             time.sleep(0.2)
         connection.execute("INSERT INTO item VALUES (0)")
-        time.sleep(11)
         return check_last_commits(cluster, os.path.join(cluster.directory, "backup"))
 
 

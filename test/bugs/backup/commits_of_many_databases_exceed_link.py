@@ -1,10 +1,9 @@
-"""Promise: every commit reaches the store within 10 s.
+"""Promise (docs/backup.md, Lag): a late commit reaches the store, and `restorable_through` does not pass it before.
 
-The link to a healthy store carries 1 MB/s. Eight databases each commit 3 MB, which is within the upload capacity, and the cluster is lost 11 s later.
+The link to a healthy store carries 1 MB/s. Eight databases each commit 3 MB, and the cluster is lost once `restorable_through` has passed that.
 CONTROL=1 commits 3 kB each.
 """
 import os
-import time
 
 from backup_helpers import Minio, check_last_commits, wait_for_upload
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
@@ -22,7 +21,6 @@ def check():
         wait_for_upload(cluster)
         for name in NAMES:
             cluster.connect(name).execute("INSERT INTO item VALUES (0, %b)", [os.urandom(3000 if IS_CONTROL else 3_000_000)])
-        time.sleep(11)
         return check_last_commits(cluster, minio.get_url(), NAMES)
 
 

@@ -1,6 +1,6 @@
-"""Promise (docs/backup.md, CHANGELOG.md): a commit before its database's first image in an emptied store is acknowledged once the store has it.
+"""Promise (docs/backup.md, Lag): `restorable_through` passes no commit before its database's first image in an emptied store.
 
-A database of 30 MB commits small rows without a pause, and its store, behind a link of 1 MB/s, is emptied and set again. The cluster is lost 25 s later.
+A database of 30 MB commits small rows without a pause, and its store, behind a link of 1 MB/s, is emptied and set again. The cluster is lost once `restorable_through` has passed that moment.
 CONTROL=1 commits only 5 rows per second.
 """
 import glob
@@ -11,7 +11,7 @@ import time
 
 import psycopg
 
-from backup_helpers import Minio, get_backup_metrics, run_restore, wait_for_upload
+from backup_helpers import Minio, run_restore, wait_for_upload, wait_until_restorable
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
 from link_limiter import LinkLimiter
 from store_change import set_store
@@ -40,17 +40,15 @@ def check():
             threading.Thread(target=insert_rows, daemon=True).start()
             time.sleep(6)
             link.bytes_per_second = 1e6
-            start_time = time.monotonic()
             for path in sorted(glob.glob(minio.directory + "/backup/clusters/*/*"), key=lambda path: path.endswith("identity")):
                 shutil.rmtree(path)
             set_store(cluster, minio.get_url(link.port), "--abandon-former")
-            time.sleep(25)
-            print({name: get_backup_metrics(cluster, name) for name in ("lag_seconds", "failures_total")})
-            print("last acknowledgment", round(acknowledgment_times[-1] - start_time, 1), "s after the store was emptied")
+            row_count = len(acknowledgment_times)
+            wait_until_restorable(cluster)
         with Cluster("--query-nodes", "1") as restored:
             run_restore(restored, minio.get_url())
-            if restored.call_admin("GET", "/v1/databases/shop")[0] == 404 and acknowledgment_times[-1] - start_time > 10:
-                return f"the store lacks the database, whose commits were acknowledged for {acknowledgment_times[-1] - start_time:.0f} s after it was emptied"
+            if restored.call_admin("GET", "/v1/databases/shop")[0] == 404 or restored.connect("shop").execute("SELECT FROM item WHERE id = 0").rowcount < row_count:
+                return "`backup restore` lacks commits from before `restorable_through`"
 
 
 run_case(check)

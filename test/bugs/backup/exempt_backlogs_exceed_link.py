@@ -1,10 +1,9 @@
-"""Promise (docs/backup.md): every commit reaches the store within 10 s.
+"""Promise (docs/backup.md, Lag): a late commit reaches the store, and `restorable_through` does not pass it before.
 
-The link to a healthy store has a constant rate of 250 kB/s. 120 databases each commit one row of 60 kB, which is exempt from the backpressure rule.
-The cluster is lost 11 s later. CONTROL=1 commits rows of 60 bytes.
+The link to a healthy store has a constant rate of 250 kB/s. 120 databases each commit one row of 60 kB.
+The cluster is lost once `restorable_through` has passed that. CONTROL=1 commits rows of 60 bytes.
 """
 import os
-import time
 
 from backup_helpers import Minio, check_last_commits, wait_for_upload
 from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case, wait_until
@@ -28,7 +27,6 @@ def check():
         wait_until(lambda: cluster.call_admin("GET", "/v1/backup")[1].get("restorable_through"), 60, "restorable_through")
         for connection in connections:
             connection.execute("INSERT INTO item VALUES (0, %b)", [os.urandom(60 if IS_CONTROL else 60_000)])
-        time.sleep(11)
         return check_last_commits(cluster, minio.get_url(), NAMES)
 
 

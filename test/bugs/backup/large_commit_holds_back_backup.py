@@ -1,4 +1,4 @@
-"""Promise: every commit reaches the store within 10 s, and a fleet restore lacks at most 10 s.
+"""Target (docs/backup.md, Lag): every commit reaches the store within 10 s, and a fleet restore lacks at most 10 s.
 
 One UPDATE rewrites a table of ROW_COUNT rows, below the default storage budget. Another connection inserts an unrelated row every 0.2 s.
 Those commits are uploaded only after all of the large one. No fault is involved before the cluster is lost. CONTROL=1 updates 1% of the rows.

@@ -1,4 +1,4 @@
-"""Promise: every commit reaches the store within 10 s, and a fleet restore lacks at most 10 s.
+"""Target (docs/backup.md, Lag): every commit reaches the store within 10 s, and a fleet restore lacks at most 10 s.
 
 One statement reads a table many times, and writes over 1 MiB, so it has a two-phase commit. Another connection inserts an unrelated
 row every 0.2 s, so the commit validates all of those reads. Meanwhile no later commit of the database is uploaded. No fault is involved

@@ -1,4 +1,4 @@
-"""Promise: every commit reaches the store within 10 s, whatever a database's neighbors upload.
+"""Target (docs/backup.md, Lag): every commit reaches the store within 10 s, whatever a database's neighbors upload.
 
 The link to a healthy store carries 8 Mbit/s. Forty databases each store one row of 800 kB at the same time. Twelve others each insert
 5 small rows a second, until the cluster is lost. CONTROL=1 leaves out the large rows.
