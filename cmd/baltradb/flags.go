@@ -125,7 +125,7 @@ type placementFlags struct {
 	MaxIsolatedRangeBytes byteSize `placeholder:"SIZE" help:"Split a range inside a database above this size. Default: --max-range-bytes if that is given, or else an eighth of the disk, up to ${max_isolated_bytes}."`
 
 	MergeDelay     time.Duration `default:"${merge_delay}" help:"Merge ranges that stay small and cool for this long."`
-	HotRUPerSecond int64         `default:"${hot_ru_per_second}" name:"hot-ru-per-second" help:"Isolate a database that dominates its range above this load."`
+	HotRUPerSecond int64         `default:"${hot_ru_per_second}" name:"hot-ru-per-second" help:"Isolate a database that stays above this load, or above a quarter of it on a node that is short of capacity."`
 
 	PrimaryRUPerSecond int64 `default:"${primary_ru_per_second}" name:"primary-ru-per-second" help:"Lead a cell's packed ranges on its primary up to this load; -1 spreads the leaderships evenly."`
 	SpareNodes         int   `default:"2" help:"Nodes of a replica group beyond the replica count; -1 means none."`

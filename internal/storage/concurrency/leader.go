@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/mvcc"
@@ -87,14 +86,5 @@ func (l *leader) proposeLocked(command *replica.Command, version kv.Version, don
 func (l *leader) markApplied(version kv.Version) {
 	if version > l.getAppliedVersion() {
 		l.appliedVersion.Store(uint64(version))
-	}
-}
-
-// addLoad attributes cost to a database for placement.
-func (l *leader) addLoad(loaded *view, cost admission.Cost) {
-	if loaded.load.Add(int64(cost)) == int64(cost) && cost > 0 {
-		l.mutex.Lock()
-		l.loadedViews = append(l.loadedViews, loaded)
-		l.mutex.Unlock()
 	}
 }

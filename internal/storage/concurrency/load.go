@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"slices"
+	"sync/atomic"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
@@ -12,8 +14,50 @@ import (
 	"github.com/baltra/baltradb/internal/storage/mvcc"
 )
 
-// maxHotDatabaseCount bounds RangeLoad.Hottest.
-const maxHotDatabaseCount = 8
+const (
+	// maxHotDatabaseCount bounds RangeLoad.Hottest.
+	maxHotDatabaseCount = 8
+	// A short read is delayed if it has queued on this node for longer than maxReadQueueTime.
+	maxReadQueueTime = 2 * time.Millisecond
+)
+
+// loadKind classifies a request for placement.
+type loadKind uint8
+
+const (
+	loadShort loadKind = iota
+	// loadDelayed is a short read that has queued. A write also queues behind its own database, so its delay says nothing about neighbors.
+	loadDelayed
+	loadBulk
+)
+
+// loadCounters hold a database's load since the last TakeLoad.
+type loadCounters struct{ cost, bulkCost, delayedCount atomic.Int64 }
+
+// classifyLoad precedes the evaluation, which may hand the operation over.
+func (a *attempt) classifyLoad() loadKind {
+	switch {
+	case a.isLarge:
+		return loadBulk
+	case !a.hasTrait(isWrite) && a.firstAttemptAt-a.arrivedAt > maxReadQueueTime:
+		return loadDelayed
+	}
+	return loadShort
+}
+
+// addLoad attributes cost to a database for placement.
+func (l *leader) addLoad(loaded *view, cost admission.Cost, kind loadKind) {
+	if kind == loadBulk {
+		loaded.load.bulkCost.Add(int64(cost))
+	} else if kind == loadDelayed {
+		loaded.load.delayedCount.Add(1)
+	}
+	if loaded.load.cost.Add(int64(cost)) == int64(cost) && cost > 0 {
+		l.mutex.Lock()
+		l.loadedViews = append(l.loadedViews, loaded)
+		l.mutex.Unlock()
+	}
+}
 
 // RangeLoad is the storage work in one range.
 type RangeLoad struct {
@@ -21,6 +65,8 @@ type RangeLoad struct {
 	Cost    admission.Cost
 	// CommitCount is the number of one-phase commits, in which a forwarded statement counts as one.
 	CommitCount int
+	// DelayedCount is the number of short reads that have queued on this node.
+	DelayedCount int
 	// Hottest is ordered by descending cost.
 	Hottest []DatabaseLoad
 }
@@ -28,7 +74,9 @@ type RangeLoad struct {
 // DatabaseLoad is one database's part of a RangeLoad.
 type DatabaseLoad struct {
 	Prefix []byte
-	Cost   admission.Cost
+	// BulkCost is the part of Cost that large requests have caused.
+	Cost, BulkCost admission.Cost
+	DelayedCount   int
 }
 
 // TakeLoad returns the work since the last call in each led range that had any.
@@ -44,9 +92,12 @@ func (s *Server) TakeLoad() []RangeLoad {
 		}
 		load := RangeLoad{RangeID: rangeLeader.rangeID, CommitCount: commitCount}
 		for _, loaded := range views {
-			cost := admission.Cost(loaded.load.Swap(0))
-			load.Cost += cost
-			load.Hottest = append(load.Hottest, DatabaseLoad{Prefix: loaded.tenant.prefix, Cost: cost})
+			database := DatabaseLoad{
+				Prefix: loaded.tenant.prefix, Cost: admission.Cost(loaded.load.cost.Swap(0)), DelayedCount: int(loaded.load.delayedCount.Swap(0)),
+			}
+			database.BulkCost = min(database.Cost, admission.Cost(loaded.load.bulkCost.Swap(0)))
+			load.Cost, load.DelayedCount = load.Cost+database.Cost, load.DelayedCount+database.DelayedCount
+			load.Hottest = append(load.Hottest, database)
 		}
 		slices.SortStableFunc(load.Hottest, func(left, right DatabaseLoad) int { return cmp.Compare(right.Cost, left.Cost) })
 		load.Hottest = load.Hottest[:min(len(load.Hottest), maxHotDatabaseCount)]

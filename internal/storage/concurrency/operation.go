@@ -226,7 +226,7 @@ func (a *attempt) execute() (err error) {
 	if err := a.attach(); err != nil {
 		return err
 	}
-	isLoadDeferred, hasPassedGate := a.hasTrait(defersLoad), a.hasPassedGate
+	isLoadDeferred, hasPassedGate, kind := a.hasTrait(defersLoad), a.hasPassedGate, a.classifyLoad()
 	err = a.dispatch()
 	if closeError := a.reader.Close(); closeError != nil && !errors.Is(err, errHandedOver) {
 		err = closeError
@@ -237,7 +237,7 @@ func (a *attempt) execute() (err error) {
 		a.view.tenant.share.AddGatedCost(a.reader.Cost - admission.ReadRequestCost)
 	}
 	if !isLoadDeferred {
-		a.view.leader.addLoad(a.view, a.reader.Cost)
+		a.view.leader.addLoad(a.view, a.reader.Cost, kind)
 	}
 	return err
 }

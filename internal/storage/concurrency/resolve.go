@@ -95,7 +95,7 @@ func (a *attempt) resolveChunk(chunk *mvcc.Chunk, version kv.Version) (err error
 		a.writer.LogChunk(pending.mutations, version, a.server.config.Backup != nil)
 	}
 	a.writer.DeleteChunk(chunk)
-	current.leader.addLoad(current, a.reader.Cost+a.writer.Cost)
+	current.leader.addLoad(current, a.reader.Cost+a.writer.Cost, loadBulk)
 	// The commit has paid for this work when it prepared the chunk.
 	a.reader.Cost, a.writer.Cost = 0, 0
 	chunk.IsResolving = true

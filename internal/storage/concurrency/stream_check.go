@@ -92,7 +92,7 @@ func (s *changeStream) admitReads(check *message.StreamCheck, maxEventsSize int,
 	default:
 		v.chargeLocked(check.Cost, now)
 		// The range must be able to serve these reads whenever the stream ends.
-		v.leader.addLoad(v, admission.Cost(check.ReadCount)*(admission.ReadRequestCost+admission.SeekCost))
+		v.leader.addLoad(v, admission.Cost(check.ReadCount)*(admission.ReadRequestCost+admission.SeekCost), loadShort)
 	}
 	return update
 }

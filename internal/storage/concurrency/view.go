@@ -29,7 +29,7 @@ type view struct {
 	tenant *tenant
 	leader *leader
 	isHome bool
-	load   atomic.Int64
+	load   loadCounters
 	// pages has its own mutex.
 	pages *mvcc.PageSet
 

@@ -67,6 +67,9 @@ func (c *Controller) runAction(ctx context.Context, led *ledRange, planned *acti
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	led.running = nil
+	if errors.Is(err, errRefused) || errors.Is(err, errUnfit) {
+		c.planner.budget.addCharge(c.config, c.planner.now, -planned.countTokens())
+	}
 	if planned.kind != actionMerge {
 		c.pollDelay = 0
 	}

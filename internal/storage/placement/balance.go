@@ -50,10 +50,10 @@ func (p *planner) makeOffer(led *ledRange, planned *action) offer {
 	}
 }
 
-// computeScore counts a leadership as 1, and the load of two barely hot databases as 1 more. So the leader of a viral
+// computeScore counts a leadership as 1, and the load of two barely warm databases as 1 more. So the leader of a viral
 // database gives its other ranges away.
 func (c Config) computeScore(load nodeLoad) float64 {
-	return float64(load.LeaderCount) + load.RUPerSecond/float64(2*c.HotRUPerSecond)
+	return float64(load.LeaderCount) + load.RUPerSecond/(2*c.getWarmRUPerSecond())
 }
 
 // isWorthwhile reports whether an offer improves the balance enough, given its target's load.
@@ -89,7 +89,7 @@ func (p *planner) compareScores(a, b kv.NodeID) int {
 // compareLoads adds to the loads of a cell's nodes, which its packed databases wait for.
 func (p *planner) compareLoads(a, b kv.NodeID) int {
 	weighLoad := func(nodeID kv.NodeID) float64 {
-		return p.getLoad(nodeID).RUPerSecond + float64(p.rankRole(nodeID))*float64(p.config.HotRUPerSecond)
+		return p.getLoad(nodeID).RUPerSecond + float64(p.rankRole(nodeID))*p.config.getWarmRUPerSecond()
 	}
 	return cmp.Compare(weighLoad(a), weighLoad(b))
 }
@@ -108,8 +108,8 @@ func (p *planner) canBalance(led *ledRange) bool {
 	return p.now >= max(led.balanceAt, led.mergingUntil)
 }
 
-func (p *planner) isHot(led *ledRange) bool {
-	return led.ruPerSecond >= float64(p.config.HotRUPerSecond)
+func (p *planner) isWarm(led *ledRange) bool {
+	return led.ruPerSecond >= p.config.getWarmRUPerSecond()
 }
 
 // planLeaderMove moves a leadership, which copies no data, to the leader of the range's cell, or else to a less loaded follower in its group.
@@ -126,9 +126,14 @@ func (p *planner) planLeaderMove(led *ledRange) *action {
 		return nil
 	}
 	if leaderID := p.findCellLeader(led); leaderID != 0 {
-		if p.hasCurrentLayout() && slices.Contains(followers, leaderID) && p.isWorthMoving(led, reasonPrimary, p.localID, leaderID) {
-			return &action{kind: actionTransfer, target: leaderID, reason: reasonPrimary}
-		} else if !p.isOverloaded() {
+		if p.hasCurrentLayout() && slices.Contains(followers, leaderID) {
+			if !p.isWorthMoving(led, reasonPrimary, p.localID, leaderID) {
+				led.returnAt = p.now + primaryReturnDelay*p.config.Interval
+			} else if p.now >= led.returnAt {
+				return &action{kind: actionTransfer, target: leaderID, reason: reasonPrimary}
+			}
+		}
+		if !p.isOverloaded() {
 			return nil
 		}
 	}
@@ -142,8 +147,8 @@ func (p *planner) planLeaderMove(led *ledRange) *action {
 	return nil
 }
 
-// planReplicaMove moves a follower within the range's group: for a hot range so that the leadership can follow, and
-// otherwise to even out the replica counts.
+// planReplicaMove moves a follower within the range's group: for a warm range without a cell so that the leadership can follow,
+// and otherwise to even out the replica counts.
 func (p *planner) planReplicaMove(led *ledRange) *action {
 	if !p.hasCurrentLayout() || !p.canBalance(led) || p.isLarge(led) {
 		return nil
@@ -154,15 +159,15 @@ func (p *planner) planReplicaMove(led *ledRange) *action {
 		sources = removeNode(voters, p.localID)
 	}
 	sources = subtractNodes(sources, p.listRequiredNodes(led))
-	if p.isHot(led) {
+	if p.isWarm(led) {
 		// Unless the leadership follows, two followers would replace each other without end.
 		canLead := func(nodeID kv.NodeID) bool { return p.isWorthMoving(led, reasonLoad, p.localID, nodeID) }
-		if p.findCellLeader(led) != 0 && !p.isOverloaded() || slices.ContainsFunc(sources, canLead) {
+		if p.findCellLeader(led) != 0 || !p.isWorthCopying(led) || slices.ContainsFunc(sources, canLead) {
 			return nil
 		}
 		why, compare = reasonLoad, p.compareScores
-	} else if !led.isSystem() && p.locateRange(led).isWholeDatabase && p.isUnpinned(led) {
-		// The merge of this cooling database would copy it back to its cell.
+	} else if led.isFragment || !led.isSystem() && p.locateRange(led).isWholeDatabase && p.isUnpinned(led) {
+		// Its merge would copy it back.
 		return nil
 	}
 	return p.chooseReplicaMove(led, sources, why, compare)
@@ -197,9 +202,9 @@ func (p *planner) planGroupMove(led *ledRange) *action {
 		return nil
 	}
 	why := reasonLoad
-	if p.isLarge(led) {
+	if p.isLarge(led) || p.isWarm(led) && !p.isWorthCopying(led) {
 		return nil
-	} else if !p.isHot(led) {
+	} else if !p.isWarm(led) {
 		why = reasonGroupReplicaCount
 		if p.locateRange(led).isWholeDatabase {
 			return nil

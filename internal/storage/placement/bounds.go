@@ -19,23 +19,6 @@ const (
 	busySampleCount = 3
 )
 
-// planIsolation gives the hot databases that share a range ranges of their own.
-func (p *planner) planIsolation(led *ledRange) *action {
-	if led.isSystem() || led.size.DatabaseCount <= 1 {
-		return nil
-	}
-	var prefixes [][]byte
-	for _, database := range led.hottest {
-		if database.dominantSampleCount >= hotSampleCount {
-			prefixes = append(prefixes, database.prefix)
-		}
-	}
-	if prefixes == nil {
-		return nil
-	}
-	return &action{kind: actionIsolate, keys: prefixes}
-}
-
 func (r *ledRange) recordCommitRate(config Config, now time.Duration, commitsPerSecond float64) {
 	if commitsPerSecond >= busyCommitRate {
 		r.busyUntil = now + config.MergeDelay
@@ -94,9 +77,11 @@ func (p *planner) isMergeCandidate(led *ledRange, left keys.Span, size rangeSize
 	if !keys.IsInsideDatabase(left.Start) && keys.IsInsideDatabase(left.End) {
 		maxBytes = p.config.MaxIsolatedRangeBytes
 	}
-	return p.now-led.coolSince >= p.config.MergeDelay &&
-		float64(size.Bytes) <= mergeFraction*float64(maxBytes) &&
-		float64(size.DatabaseCount) <= max(1, mergeFraction*float64(p.config.MaxRangeDatabases))
+	return p.now-led.coolSince >= p.config.MergeDelay && p.config.fitsMerge(size, maxBytes)
+}
+
+func (c Config) fitsMerge(size rangeSize, maxBytes int64) bool {
+	return float64(size.Bytes) <= mergeFraction*float64(maxBytes) && float64(size.DatabaseCount) <= max(1, mergeFraction*float64(c.MaxRangeDatabases))
 }
 
 // planMerge proposes a merge to the right neighbor, whose leader decides with canMergeInto.

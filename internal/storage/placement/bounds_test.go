@@ -16,7 +16,7 @@ func TestBusyDatabaseStaysInOneRangeUntilItCools(t *testing.T) {
 	led := &ledRange{descriptor: &kv.RangeDescriptor{Span: keys.MakePrefixSpan(prefix)}, size: rangeSize{Bytes: 2 * p.config.MaxRangeBytes, DatabaseCount: 1}}
 	addSample := func(commitsPerSecond float64) {
 		p.now += p.config.Interval
-		led.recordLoad(p.config, p.now, commitsPerSecond, nil)
+		led.recordLoad(p.config, p.now, nodeSample{}, commitsPerSecond, nil)
 		led.recordCommitRate(p.config, p.now, commitsPerSecond)
 	}
 	for _, commitsPerSecond := range []float64{0, 0, busyCommitRate, 0, 0} {
@@ -54,7 +54,7 @@ func TestHomeRangeAbsorbsItsHotDatabase(t *testing.T) {
 	}
 	home, second := keys.Span{Start: prefix, End: makeKey(10)}, keys.Span{Start: makeKey(10), End: makeKey(11)}
 	led := &ledRange{descriptor: &kv.RangeDescriptor{Span: second}}
-	led.recordLoad(p.config, p.now, 1e6, []databaseLoad{{prefix: prefix, ruPerSecond: 1e6}})
+	led.recordLoad(p.config, p.now, nodeSample{}, 1e6, []databaseLoad{{prefix: prefix, ruPerSecond: 1e6}})
 	require.True(t, p.isMergeCandidate(led, home, rangeSize{Bytes: 100 << 30}))
 	require.False(t, p.isMergeCandidate(led, home, rangeSize{Bytes: 120 << 30}))
 	require.False(t, p.isMergeCandidate(led, second, rangeSize{Bytes: 300 << 20}), "the merged range would move again")

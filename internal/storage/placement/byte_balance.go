@@ -24,7 +24,7 @@ func (p *planner) compareSizes(a, b kv.NodeID) int {
 // planSizeMove moves a replica of a large range to an emptier node of its group, or its leadership to an emptier group, which
 // the other replicas then follow. It waits until the range is cool.
 func (p *planner) planSizeMove(led *ledRange) *action {
-	if !p.isLarge(led) || p.isHot(led) || !p.hasCurrentLayout() || !p.canBalance(led) || !p.isSettled(led) {
+	if !p.isLarge(led) || p.isWarm(led) || !p.hasCurrentLayout() || !p.canBalance(led) || !p.isSettled(led) {
 		return nil
 	}
 	if planned := p.chooseReplicaMove(led, listVoters(led.descriptor), reasonSize, p.compareSizes); planned != nil {

@@ -139,7 +139,7 @@ func (p *planner) findCellLeader(led *ledRange) kv.NodeID {
 }
 
 func (p *planner) isOverloaded() bool {
-	return p.getLoad(p.localID).RUPerSecond > float64(p.config.PrimaryRUPerSecond)
+	return p.now-p.withinCapacityAt >= overloadDelay*p.config.Interval
 }
 
 // listPreferredFollowers orders the nodes of the local group: this node's secondary, the nodes of no cell, and the other secondaries.

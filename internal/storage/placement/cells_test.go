@@ -65,6 +65,7 @@ func TestOverloadedPrimarySharesLeadershipsUntilLoadFalls(t *testing.T) {
 		require.LessOrEqual(t, load.RUPerSecond, float64(m.config.PrimaryRUPerSecond), "node %d", nodeID)
 	}
 	setTotalLoad(0.5)
+	m.run(primaryReturnDelay * m.config.Interval)
 	m.requireCells()
 }
 

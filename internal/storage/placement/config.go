@@ -33,7 +33,8 @@ type Config struct {
 	MaxNodeReplicas int
 	// MergeDelay is how long two ranges are cool and keep their bounds and leaders before they merge.
 	MergeDelay time.Duration
-	// HotRUPerSecond is the storage work from which a database is isolated. Below half of it, a database is cool.
+	// HotRUPerSecond is the storage work from which a database is isolated on any node. From a quarter of it a database is warm, and
+	// is isolated if its node is short of capacity.
 	HotRUPerSecond int64
 	// PrimaryRUPerSecond is the storage work above which a node gives packed leaderships to the others of its group. A negative value
 	// spreads them evenly at any load. That costs CPU time, but a failed node then interrupts fewer databases. See journal/cells.md.
@@ -50,18 +51,13 @@ type Config struct {
 // DefaultConfig holds the defaults.
 var DefaultConfig = Config{
 	MaxRangeBytes: 256 << 20, MaxIsolatedRangeBytes: 128 << 30, MaxRangeDatabases: 8192, ReplicaCount: 3, RangesPerNode: 4,
-	Interval: 500 * time.Millisecond, DeadNodeTimeout: 5 * time.Minute, MergeDelay: time.Minute, HotRUPerSecond: 1000,
+	Interval: 500 * time.Millisecond, DeadNodeTimeout: 5 * time.Minute, MergeDelay: time.Minute, HotRUPerSecond: 4000,
 	DegradedNodeTimeout: 30 * time.Second, MaxNodeReplicas: 8192, PrimaryRUPerSecond: 40_000, SpareNodeCount: 2,
 }
 
 const (
 	// systemReplicaCount applies to the system range where there are that many failure domains.
 	systemReplicaCount = 5
-	// dominantShare is the part of a range's load from which a hot database is isolated. It is below one half so that
-	// several databases that go viral together all qualify.
-	dominantShare = 0.125
-	// hotSampleCount is the number of consecutive measurements in which a database must dominate.
-	hotSampleCount = 3
 	// mergeFraction is the part of the split thresholds that a merged range may reach.
 	mergeFraction = 0.9
 )

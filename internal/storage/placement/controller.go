@@ -35,6 +35,8 @@ const (
 	maxPollDelay         = 16 // Between two polls of loads.
 	urgentPollDelay      = 2  // The same, after a failed poll and while the node leads a hot range that is unpinned.
 	isolationMovePeriod  = 20 // The length of ledRange.isolatedUntil.
+	overloadDelay        = 10 // For which a primary is overloaded before it gives leaderships away.
+	primaryReturnDelay   = 60 // For which it has the capacity for such a leadership before that returns.
 )
 
 // Node is the storage node that a Controller runs on.
@@ -67,10 +69,9 @@ type Controller struct {
 	mutex   sync.Mutex
 	planner planner
 	// view is the source of planner.topology, or nil if that is outdated.
-	view         *membership.View
-	ranges       map[kv.RangeID]*ledRange
-	replicaCount int
-	sizeBytes    int64
+	view     *membership.View
+	ranges   map[kv.RangeID]*ledRange
+	holdings holdings
 	// reservations holds the accepted offers that have not arrived.
 	reservations map[reservationKey]reservation
 	// departures holds, by range, the time until which a local replica that has been replaced is expected to be removed.
@@ -233,26 +234,10 @@ func (c *Controller) updateRangesLocked() {
 	maps.DeleteFunc(c.reservations, func(_ reservationKey, reserved reservation) bool { return now > reserved.expiresAt })
 	maps.DeleteFunc(c.isolatedAt, func(_ string, at time.Duration) bool { return now-at > isolationMovePeriod*c.config.Interval })
 	maps.DeleteFunc(c.departures, func(_ kv.RangeID, expiresAt time.Duration) bool { return now > expiresAt })
-	c.replicaCount, c.sizeBytes = c.measureReplicasLocked(statuses)
-}
-
-// measureReplicasLocked returns the number and size of the replicas that this node will hold when the moves in progress are complete.
-func (c *Controller) measureReplicasLocked(statuses []replica.RangeStatus) (count int, totalBytes int64) {
-	sizes := make(map[kv.RangeID]int64, len(statuses))
-	for _, status := range statuses {
-		if _, isDeparting := c.departures[status.Descriptor.RangeID]; !isDeparting {
-			sizes[status.Descriptor.RangeID] = status.SizeBytes
-		}
+	c.holdings = c.measureReplicasLocked(statuses)
+	for rangeID, led := range c.ranges {
+		led.isFragment = c.holdings.fragments[rangeID]
 	}
-	for key, reserved := range c.reservations {
-		if !key.isLeadership {
-			sizes[key.rangeID] = reserved.SizeBytes
-		}
-	}
-	for _, sizeBytes := range sizes {
-		totalBytes += max(0, sizeBytes)
-	}
-	return len(sizes), totalBytes
 }
 
 // startTrackingLocked continues the load statistics of a leadership that arrived by an offer.
@@ -263,10 +248,7 @@ func (c *Controller) startTrackingLocked(descriptor *kv.RangeDescriptor) *ledRan
 	if reserved, isReserved := c.reservations[key]; isReserved {
 		delete(c.reservations, key)
 		led.ruPerSecond, led.isMeasured, led.coolSince = reserved.RUPerSecond, true, now-reserved.CoolFor
-		led.balanceAt = now + receivedBalanceDelay*c.config.Interval
-		if reserved.Reason == reasonOperator {
-			led.balanceAt = max(led.balanceAt, now+c.config.MergeDelay)
-		}
+		led.markReceived(c.config, now, reserved.Reason)
 		if reserved.MergeTarget != nil {
 			c.joinMergeLocked(led, reserved.MergeTarget)
 		}

@@ -82,7 +82,7 @@ func (c *Controller) updatePeersLocked() {
 }
 
 func (c *Controller) updateLocalLoadLocked() {
-	load := nodeLoad{ReplicaCount: c.replicaCount, LeaderCount: len(c.ranges), GroupReplicaCount: c.replicaCount, SizeBytes: c.sizeBytes}
+	load := nodeLoad{ReplicaCount: c.holdings.mergedCount, LeaderCount: len(c.ranges), GroupReplicaCount: c.holdings.mergedCount, SizeBytes: c.holdings.sizeBytes}
 	for _, led := range c.ranges {
 		load.RUPerSecond += led.ruPerSecond
 	}
@@ -110,16 +110,20 @@ func (c *Controller) measureLoadLocked() {
 	}
 	seconds := (now - c.measuredAt).Seconds()
 	c.measuredAt = now
-	measured := map[kv.RangeID]concurrency.RangeLoad{}
+	measured, node := map[kv.RangeID]concurrency.RangeLoad{}, nodeSample{seconds: seconds}
 	for _, load := range c.node.Server.TakeLoad() {
 		measured[load.RangeID] = load
+		node.ruPerSecond, node.delayedCount = node.ruPerSecond+load.Cost.ToRequestUnits()/seconds, node.delayedCount+load.DelayedCount
 	}
 	for rangeID, led := range c.ranges {
 		var hottest []databaseLoad
 		for _, database := range measured[rangeID].Hottest {
-			hottest = append(hottest, databaseLoad{prefix: database.Prefix, ruPerSecond: database.Cost.ToRequestUnits() / seconds})
+			hottest = append(hottest, databaseLoad{
+				prefix: database.Prefix, ruPerSecond: database.Cost.ToRequestUnits() / seconds,
+				bulkRUPerSecond: database.BulkCost.ToRequestUnits() / seconds, delayedCount: database.DelayedCount,
+			})
 		}
-		led.recordLoad(c.config, now, measured[rangeID].Cost.ToRequestUnits()/seconds, hottest)
+		led.recordLoad(c.config, now, node, measured[rangeID].Cost.ToRequestUnits()/seconds, hottest)
 		led.recordCommitRate(c.config, now, float64(measured[rangeID].CommitCount)/seconds)
 	}
 	c.updateLocalLoadLocked()
@@ -134,7 +138,7 @@ func (c *Controller) choosePolledNodesLocked() []kv.NodeID {
 	for _, led := range c.ranges {
 		if !led.isSystem() && p.isUnpinned(led) {
 			hasUnpinnedRange = true
-			if p.isHot(led) {
+			if p.isWarm(led) {
 				c.pollDelay = min(c.pollDelay, urgentPollDelay*c.config.Interval)
 			}
 		}

@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/membership"
+	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
 // model is a cluster of planners whose actions take effect at once. Each planner sees the other nodes' loads as they
@@ -30,6 +31,11 @@ type model struct {
 	ranges []*modelRange
 	// databases maps a prefix to the database's load.
 	databases map[string]float64
+	// bulkLoads holds the prefixes whose load consists of large requests.
+	bulkLoads map[string]bool
+	// delayedCount is the number of delayed reads on each node in each interval.
+	delayedCount int
+	planners     map[kv.NodeID]*planner
 	// loads follows the actions of the current interval.
 	loads        map[kv.NodeID]nodeLoad
 	lastRangeID  kv.RangeID
@@ -58,7 +64,7 @@ func newModel(t *testing.T, config Config, domains ...string) *model {
 	m := &model{
 		t: t, config: config.applyDefaults(), random: rand.New(rand.NewPCG(1, 2)),
 		databases: map[string]float64{}, loads: map[kv.NodeID]nodeLoad{}, actionCounts: map[actionKind]int{},
-		layout: &layout{}, degraded: map[kv.NodeID]degradation{},
+		layout: &layout{}, degraded: map[kv.NodeID]degradation{}, bulkLoads: map[string]bool{}, planners: map[kv.NodeID]*planner{},
 	}
 	for _, domain := range domains {
 		m.addNode(domain)
@@ -121,17 +127,19 @@ func (m *model) listPrefixes(span keys.Span) [][]byte {
 	return prefixes
 }
 
-func (m *model) measure(led *modelRange) {
+func (m *model) measure(led *modelRange, node nodeSample) {
 	prefixes := m.listPrefixes(led.descriptor.Span)
 	var hottest []databaseLoad
 	total := 0.0
 	for _, prefix := range prefixes {
 		if load := m.databases[string(prefix)]; load > 0 {
-			hottest, total = append(hottest, databaseLoad{prefix: prefix, ruPerSecond: load}), total+load
+			hottest = append(hottest, databaseLoad{prefix: prefix, ruPerSecond: load, bulkRUPerSecond: load * float64(countIf(m.bulkLoads[string(prefix)]))})
+			total += load
 		}
 	}
 	led.size.DatabaseCount = int64(len(prefixes))
-	led.recordLoad(m.config, m.now, total, hottest)
+	slices.SortStableFunc(hottest, func(a, b databaseLoad) int { return cmp.Compare(b.ruPerSecond, a.ruPerSecond) })
+	led.recordLoad(m.config, m.now, node, total, hottest)
 }
 
 func (m *model) computeLoads() map[kv.NodeID]nodeLoad {
@@ -139,8 +147,21 @@ func (m *model) computeLoads() map[kv.NodeID]nodeLoad {
 	for _, member := range m.members {
 		loads[member.NodeID] = nodeLoad{}
 	}
+	statuses := map[kv.NodeID][]replica.RangeStatus{}
 	for _, led := range m.ranges {
 		addLoad(loads, led, 1)
+		for _, nodeID := range listVoters(led.descriptor) {
+			statuses[nodeID] = append(statuses[nodeID], replica.RangeStatus{Descriptor: led.descriptor, SizeBytes: led.size.Bytes, DatabaseCount: led.size.DatabaseCount})
+		}
+	}
+	fragments := map[kv.NodeID]map[kv.RangeID]bool{}
+	for nodeID, load := range loads {
+		held := measureHoldings(m.config, m.layout.SlotCount, statuses[nodeID])
+		load.ReplicaCount = held.mergedCount
+		loads[nodeID], fragments[nodeID] = load, held.fragments
+	}
+	for _, led := range m.ranges {
+		led.isFragment = fragments[led.leaderID][led.descriptor.RangeID]
 	}
 	for _, group := range m.layout.Groups {
 		highestCount, meanBytes := 0, int64(0)
@@ -174,8 +195,12 @@ func addLoad(loads map[kv.NodeID]nodeLoad, led *modelRange, sign int) {
 func (m *model) run(duration time.Duration) (actionCount int) {
 	for end := m.now + duration; m.now < end; m.now += m.config.Interval {
 		ledRanges := map[kv.NodeID][]*modelRange{}
+		nodeRates := map[kv.NodeID]float64{}
+		for prefix, ruPerSecond := range m.databases {
+			nodeRates[m.findRange([]byte(prefix)).leaderID] += ruPerSecond
+		}
 		for _, led := range m.ranges {
-			m.measure(led)
+			m.measure(led, nodeSample{seconds: m.config.Interval.Seconds(), ruPerSecond: nodeRates[led.leaderID], delayedCount: m.delayedCount})
 			ledRanges[led.leaderID] = append(ledRanges[led.leaderID], led)
 		}
 		known := newTopology(markRetired(membership.NewView(slices.Clone(m.members)), m.retired))
@@ -184,12 +209,17 @@ func (m *model) run(duration time.Duration) (actionCount int) {
 		m.loads = maps.Clone(staleLoads)
 		for _, member := range m.members {
 			if len(ledRanges[member.NodeID]) == 0 {
+				delete(m.planners, member.NodeID)
 				continue
 			}
 			p := &planner{
 				config: m.config, localID: member.NodeID, random: m.random, now: m.now, topology: known, loads: staleLoads, degraded: m.degraded,
-				hasSlowLog: m.hasSlowLogs,
+				hasSlowLog: m.hasSlowLogs, withinCapacityAt: m.now,
 			}
+			if previous := m.planners[p.localID]; previous != nil {
+				p.budget, p.withinCapacityAt = previous.budget, previous.withinCapacityAt
+			}
+			m.planners[p.localID] = p
 			p.setLayout(m.layout)
 			staleLoad := staleLoads[p.localID]
 			p.loads[p.localID] = m.loads[p.localID]
@@ -235,6 +265,7 @@ func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
 	if planned.target != 0 {
 		if !m.config.isWorthwhile(p.makeOffer(&led.ledRange, planned), m.loads[planned.target]) {
 			led.balanceAt = m.now + 2*m.config.Interval
+			p.budget.addCharge(m.config, m.now, -planned.countTokens())
 			return false
 		}
 		if planned.reason == reasonLastResort {
@@ -263,7 +294,8 @@ func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
 		return m.merge(p, led)
 	case actionTransfer:
 		require.True(m.t, hasReplica(led.descriptor, planned.target))
-		led.leaderID, led.isolatedUntil, led.balanceAt = planned.target, 0, m.now+receivedBalanceDelay*m.config.Interval
+		led.leaderID = planned.target
+		led.markReceived(m.config, m.now, planned.reason)
 	case actionChangeReplicas:
 		if planned.target != 0 {
 			require.False(m.t, hasReplica(led.descriptor, planned.target))
@@ -272,7 +304,8 @@ func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
 			led.descriptor.Replicas = append(led.descriptor.Replicas, kv.ReplicaDescriptor{NodeID: planned.target})
 		}
 		if planned.source == led.leaderID {
-			led.leaderID, led.isolatedUntil, led.balanceAt = planned.target, 0, m.now+receivedBalanceDelay*m.config.Interval
+			led.leaderID = planned.target
+			led.markReceived(m.config, m.now, planned.reason)
 		}
 		led.descriptor.Replicas = slices.DeleteFunc(led.descriptor.Replicas, func(replica kv.ReplicaDescriptor) bool {
 			return replica.NodeID == planned.source

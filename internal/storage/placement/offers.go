@@ -132,7 +132,7 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 		// A replica on a withheld node never catches up, and its addition keeps the range from any other.
 		isFit = isFit && (proposed.IsLeadership || !c.node.Store.IsWithheld())
 		switch {
-		case !isFit || lacksSpace || isNewReplica && (freeBytes < diskSpaceFactor*proposed.SizeBytes || c.replicaCount >= c.config.MaxNodeReplicas):
+		case !isFit || lacksSpace || isNewReplica && (freeBytes < diskSpaceFactor*proposed.SizeBytes || c.holdings.replicaCount >= c.config.MaxNodeReplicas):
 			answer = offerUnfit
 		case !c.config.isWorthwhile(proposed, p.getLoad(p.localID)) || isNewReplica && incomingCount >= maxIncomingReplicaCount:
 			answer = offerRefused

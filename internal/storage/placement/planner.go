@@ -107,6 +107,9 @@ type planner struct {
 	avoidedUntil map[kv.NodeID]time.Duration
 	// retired holds the nodes that an operator drained while they were down.
 	retired map[kv.NodeID]bool
+	budget  moveBudget
+	// withinCapacityAt is the last time at which this node's load was at most Config.PrimaryRUPerSecond.
+	withinCapacityAt time.Duration
 }
 
 // planActions returns the actions to start now, and records them as running. It reorders ranges.
@@ -114,6 +117,9 @@ func (p *planner) planActions(ranges []*ledRange) []*action {
 	slices.SortFunc(ranges, func(a, b *ledRange) int {
 		return cmp.Or(cmp.Compare(b.ruPerSecond, a.ruPerSecond), cmp.Compare(a.descriptor.RangeID, b.descriptor.RangeID))
 	})
+	if p.getLoad(p.localID).RUPerSecond <= float64(p.config.PrimaryRUPerSecond) {
+		p.withinCapacityAt = p.now
+	}
 	var runningCounts [paceCount]int
 	for _, led := range ranges {
 		if led.running != nil {
@@ -130,6 +136,7 @@ func (p *planner) planActions(ranges []*ledRange) []*action {
 			continue
 		}
 		runningCounts[planned.getPace()]++
+		p.budget.addCharge(p.config, p.now, planned.countTokens())
 		planned.descriptor, led.running = led.descriptor, planned
 		actions = append(actions, planned)
 	}

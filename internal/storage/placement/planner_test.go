@@ -140,7 +140,7 @@ func TestHotDatabasesAreIsolatedMovedAndPackedAgain(t *testing.T) {
 			for index := range hotCount {
 				prefixes = append(prefixes, m.setLoad(fmt.Sprint("viral", index), 20_000))
 			}
-			m.run(2 * time.Second)
+			m.run(3 * time.Second)
 			for _, prefix := range prefixes {
 				require.Equal(t, keys.MakePrefixSpan(prefix), m.findRange(prefix).descriptor.Span)
 			}
@@ -156,10 +156,10 @@ func TestHotDatabasesAreIsolatedMovedAndPackedAgain(t *testing.T) {
 			}
 
 			for _, prefix := range prefixes {
-				m.databases[string(prefix)] = 0.6 * float64(m.config.HotRUPerSecond)
+				m.databases[string(prefix)] = 0.6 * m.config.getWarmRUPerSecond()
 			}
 			m.runUntilStable()
-			require.Len(t, m.ranges, 2+2*hotCount, "a database that is not hot but not cool either stays isolated")
+			require.Len(t, m.ranges, 2+2*hotCount, "a database that is not warm but not cool either stays isolated")
 			for _, prefix := range prefixes {
 				m.databases[string(prefix)] = 0
 			}
@@ -220,12 +220,10 @@ func TestReplicaCountIncludesMovesInProgress(t *testing.T) {
 	for rangeID := range kv.RangeID(4) {
 		statuses = append(statuses, replica.RangeStatus{Descriptor: &kv.RangeDescriptor{RangeID: rangeID}})
 	}
-	controller := &Controller{departures: map[kv.RangeID]time.Duration{1: time.Second, 8: time.Second}}
-	replicaCount, _ := controller.measureReplicasLocked(statuses)
-	require.Equal(t, 3, replicaCount, "range 1 is departing, and range 8 has departed")
+	controller := &Controller{departures: map[kv.RangeID]time.Duration{1: time.Second, 8: time.Second}, planner: planner{layout: &layout{}}}
+	require.Equal(t, 3, controller.measureReplicasLocked(statuses).mergedCount, "range 1 is departing, and range 8 has departed")
 	controller.reservations = map[reservationKey]reservation{{rangeID: 2}: {}, {rangeID: 5}: {}, {rangeID: 6, isLeadership: true}: {}}
-	replicaCount, _ = controller.measureReplicasLocked(statuses)
-	require.Equal(t, 4, replicaCount, "the learner of range 2 counts once")
+	require.Equal(t, 4, controller.measureReplicasLocked(statuses).mergedCount, "the learner of range 2 counts once")
 }
 
 func TestNodeWithASlowLogBalancesNoLeadership(t *testing.T) {

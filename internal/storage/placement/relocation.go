@@ -58,8 +58,7 @@ func computeLocation(config Config, current *layout, descriptor *kv.RangeDescrip
 	firstSlot, lastSlot := max(0, searchSlots(keys.MakeSuccessor(span.Start), current.SlotCount)-1), max(0, endSlot-1)
 	firstRun, lastRun := current.findRun(firstSlot), current.findRun(lastSlot)
 	location.groupIndex, location.cellIndex = current.Runs[firstRun].GroupIndex, current.Runs[firstRun].CellIndex
-	location.isEndProtected = bytes.Equal(span.End, keys.DatabasesSpan.Start) || bytes.Equal(span.End, keys.DatabasesSpan.End) ||
-		config.RangesPerNode > 0 && bytes.Equal(span.End, keys.MakeHashBoundary(endSlot%current.SlotCount, current.SlotCount))
+	location.isEndProtected = isProtectedBoundary(config, current.SlotCount, span.End)
 	switch {
 	case config.RangesPerNode < 0:
 	case firstRun < lastRun:
@@ -69,6 +68,12 @@ func computeLocation(config Config, current *layout, descriptor *kv.RangeDescrip
 		location.splitKey = keys.MakeHashBoundary((firstSlot+lastSlot+1)/2, current.SlotCount)
 	}
 	return location
+}
+
+// isProtectedBoundary reports whether no merge removes the boundary at key. Without a layout, none is removed.
+func isProtectedBoundary(config Config, slotCount int, key []byte) bool {
+	return slotCount == 0 || bytes.Equal(key, keys.DatabasesSpan.Start) || bytes.Equal(key, keys.DatabasesSpan.End) ||
+		config.RangesPerNode > 0 && bytes.Equal(key, keys.MakeHashBoundary(searchSlots(key, slotCount)%slotCount, slotCount))
 }
 
 // searchSlots returns the first slot that does not start below key.

@@ -15,6 +15,7 @@ const smoothingFactor = 0.3
 
 // nodeLoad is what a node carries, including what it has agreed to take.
 type nodeLoad struct {
+	// ReplicaCount counts the fragments of a range as one.
 	ReplicaCount, LeaderCount int
 	// RUPerSecond is the load of the ranges that the node leads.
 	RUPerSecond float64
@@ -26,13 +27,6 @@ type nodeLoad struct {
 
 // rangeSize is what the split thresholds apply to.
 type rangeSize struct{ Bytes, DatabaseCount int64 }
-
-type databaseLoad struct {
-	prefix      []byte
-	ruPerSecond float64
-	// dominantSampleCount is the number of consecutive measurements in which the database dominated the range.
-	dominantSampleCount int
-}
 
 // ledRange is a range that this node leads, with its load statistics since the leadership or the bounds began.
 type ledRange struct {
@@ -57,6 +51,10 @@ type ledRange struct {
 	running *action
 	// These are the earliest times for any action, a move for balance, a split by size and a merge proposal.
 	retryAt, balanceAt, splitAt, mergeAt time.Duration
+	// returnAt is the earliest time at which the leadership returns to its cell's primary.
+	returnAt time.Duration
+	// isFragment is set if the range is expected to merge with a neighbor on the same nodes.
+	isFragment bool
 	// Until isolatedUntil, a newly isolated range seeks another leader than that of the range that it was part of.
 	isolatedUntil time.Duration
 	// A range takes part in one merge at a time, until mergingUntil. The right side moves to the nodes and the
@@ -88,31 +86,34 @@ func (r *ledRange) markIsolated(config Config, now time.Duration) {
 	r.balanceAt, r.isolatedUntil = now+isolatedBalanceDelay*config.Interval, now+isolationMovePeriod*config.Interval
 }
 
+// markReceived follows the arrival of the leadership by an offer.
+func (r *ledRange) markReceived(config Config, now time.Duration, why reason) {
+	r.isolatedUntil, r.balanceAt = 0, now+receivedBalanceDelay*config.Interval
+	if why == reasonOperator {
+		r.balanceAt = max(r.balanceAt, now+config.MergeDelay)
+	} else if why == reasonLoad {
+		r.returnAt = now + primaryReturnDelay*config.Interval
+	}
+}
+
 // recordLoad adds one measurement.
-func (r *ledRange) recordLoad(config Config, now time.Duration, ruPerSecond float64, hottest []databaseLoad) {
+func (r *ledRange) recordLoad(config Config, now time.Duration, node nodeSample, ruPerSecond float64, hottest []databaseLoad) {
 	r.sampleCount++
 	if !r.isMeasured {
 		r.ruPerSecond, r.isMeasured = ruPerSecond, true
 	}
 	r.ruPerSecond += smoothingFactor * (ruPerSecond - r.ruPerSecond)
-	threshold := float64(config.HotRUPerSecond)
-	for index := range hottest {
-		database := &hottest[index]
-		// Load does not delay the merge of a database's parts, which makes its commits cheaper.
-		if database.ruPerSecond >= threshold/2 && !isPartOfDatabase(r.descriptor.Span) {
-			r.coolSince = now
-		}
-		if database.ruPerSecond < max(threshold, dominantShare*ruPerSecond) {
-			continue
-		}
-		database.dominantSampleCount = 1
-		for _, previous := range r.hottest {
-			if bytes.Equal(previous.prefix, database.prefix) {
-				database.dominantSampleCount += previous.dominantSampleCount
-			}
-		}
+	// A database is cool below half of the load that could isolate it again, and one that is packed already below half of the hot load.
+	coolRUPerSecond := float64(config.HotRUPerSecond) / 2
+	if keys.GetEnclosingDatabase(r.descriptor.Span) != nil {
+		coolRUPerSecond = config.getWarmRUPerSecond() / 2
 	}
-	r.hottest = hottest
+	// Load does not delay the merge of a database's parts, which makes its commits cheaper.
+	isNotCool := func(database databaseLoad) bool { return database.ruPerSecond >= coolRUPerSecond }
+	if !isPartOfDatabase(r.descriptor.Span) && slices.ContainsFunc(hottest, isNotCool) {
+		r.coolSince = now
+	}
+	r.recordDatabaseLoads(config, node, ruPerSecond, hottest)
 }
 
 func (r *ledRange) isSystem() bool { return r.descriptor.Span.Contains(keys.SystemPrefix) }
