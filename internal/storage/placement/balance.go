@@ -112,6 +112,11 @@ func (p *planner) isWarm(led *ledRange) bool {
 	return led.ruPerSecond >= p.config.getWarmRUPerSecond()
 }
 
+// isCooling reports whether a range holds one database that has little load, and is waiting to be packed again.
+func (p *planner) isCooling(led *ledRange) bool {
+	return !led.isSystem() && p.locateRange(led).isWholeDatabase && p.isUnpinned(led) && !p.isWarm(led) && !p.isLarge(led)
+}
+
 // planLeaderMove moves a leadership, which copies no data, to the leader of the range's cell, or else to a less loaded follower in its group.
 func (p *planner) planLeaderMove(led *ledRange) *action {
 	if p.layout.Version == 0 { // The cell's primary is unknown, and would take the leadership back after receivedBalanceDelay.
@@ -140,6 +145,8 @@ func (p *planner) planLeaderMove(led *ledRange) *action {
 	why, compare := reasonLoad, p.compareScores
 	if p.now < led.isolatedUntil {
 		why, compare = reasonIsolation, p.compareLoads
+	} else if p.isCooling(led) {
+		return nil
 	}
 	if target := slices.MinFunc(followers, compare); p.isWorthMoving(led, why, p.localID, target) {
 		return &action{kind: actionTransfer, target: target, reason: why}
@@ -166,7 +173,7 @@ func (p *planner) planReplicaMove(led *ledRange) *action {
 			return nil
 		}
 		why, compare = reasonLoad, p.compareScores
-	} else if led.isFragment || !led.isSystem() && p.locateRange(led).isWholeDatabase && p.isUnpinned(led) {
+	} else if led.isFragment || p.isCooling(led) {
 		// Its merge would copy it back.
 		return nil
 	}
