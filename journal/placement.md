@@ -1,6 +1,6 @@
 # Placement without a master
 
-[Replica groups](replica-groups.md) later replaced the grid and the random choice of targets. The other decisions hold within a group.
+[Replica groups](replica-groups.md) later replaced the grid and the random choice of targets. [Harm](placement-by-harm.md) replaced the trigger of an isolation. The other decisions hold within a group.
 
 ## Problem
 
