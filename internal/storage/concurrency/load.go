@@ -47,9 +47,10 @@ func (a *attempt) classifyLoad() loadKind {
 
 // addLoad attributes cost to a database for placement.
 func (l *leader) addLoad(loaded *view, cost admission.Cost, kind loadKind) {
-	if kind == loadBulk {
+	switch kind {
+	case loadBulk:
 		loaded.load.bulkCost.Add(int64(cost))
-	} else if kind == loadDelayed {
+	case loadDelayed:
 		loaded.load.delayedCount.Add(1)
 	}
 	if loaded.load.cost.Add(int64(cost)) == int64(cost) && cost > 0 {

@@ -89,9 +89,10 @@ func (r *ledRange) markIsolated(config Config, now time.Duration) {
 // markReceived follows the arrival of the leadership by an offer.
 func (r *ledRange) markReceived(config Config, now time.Duration, why reason) {
 	r.isolatedUntil, r.balanceAt = 0, now+receivedBalanceDelay*config.Interval
-	if why == reasonOperator {
+	switch why {
+	case reasonOperator:
 		r.balanceAt = max(r.balanceAt, now+config.MergeDelay)
-	} else if why == reasonLoad {
+	case reasonLoad:
 		r.returnAt = now + primaryReturnDelay*config.Interval
 	}
 }
