@@ -101,9 +101,10 @@ func (p *planner) planIsolation(led *ledRange) *action {
 	return &action{kind: actionIsolate, keys: prefixes}
 }
 
-// isWorthCopying reports whether the load of an isolated database justifies a copy of its range.
+// isWorthCopying reports whether the load of an isolated database justifies a copy of its range. That relieves only other load.
 func (p *planner) isWorthCopying(led *ledRange) bool {
-	return p.isWarm(led) && len(led.hottest) > 0 && led.hottest[0].work >= float64(led.size.Bytes)/copiedBytesPerRU &&
+	hasOtherLoad := p.getLoad(p.localID).RUPerSecond-led.ruPerSecond >= p.config.getWarmRUPerSecond()
+	return hasOtherLoad && p.isWarm(led) && len(led.hottest) > 0 && led.hottest[0].work >= float64(led.size.Bytes)/copiedBytesPerRU &&
 		p.budget.countAvailable(p.config, p.now) > 0
 }
 
