@@ -117,6 +117,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [PL/pgSQL: an own parser, and closures over a frame](plpgsql.md)
 - [Value representation](value-representation.md)
 - [Collations and time zone rules](collations-and-time-zones.md)
+- [Linguistic collations](linguistic-collations.md)
 - [Importing PostgreSQL databases](import.md)
 - [Regular expressions](regular-expressions.md)
 - [Full-text search and extension types](full-text-search.md)

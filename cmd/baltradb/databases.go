@@ -55,7 +55,8 @@ func (f settingsFlags) makeSettings() adminapi.DatabaseSettings {
 type createDatabaseCommand struct {
 	databaseFlags
 	settingsFlags
-	Source *string `placeholder:"NAME" help:"Copy the schema and rows of this database, by default the current ones."`
+	Source    *string `placeholder:"NAME" help:"Copy the schema and rows of this database, by default the current ones."`
+	Collation string  `placeholder:"LOCALE" help:"How text sorts by default: C.UTF-8 (code points, the default), en_US.UTF-8 (the GNU C library) or en-US (ICU)."`
 	restorePointFlags
 }
 
@@ -66,7 +67,7 @@ func (c *createDatabaseCommand) Run(ctx context.Context, client *adminapi.Client
 	} else if c.restorePointFlags != (restorePointFlags{}) {
 		return errors.New("--snapshot and --timestamp need --source")
 	}
-	database, err := client.CloneDatabase(ctx, c.Name, c.makeSettings(), source)
+	database, err := client.SendCreateRequest(ctx, adminapi.CreateDatabaseRequest{Name: c.Name, DatabaseSettings: c.makeSettings(), Source: source, Collation: c.Collation})
 	if err != nil {
 		return err
 	}

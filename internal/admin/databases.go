@@ -75,7 +75,10 @@ func (s *server) createDatabase(ctx context.Context, input *createInput) (_ *bod
 	name, settings := input.Body.Name, convertSettings(input.Body.DatabaseSettings)
 	var header kv.Header
 	var password string
-	if source := input.Body.Source; source != nil {
+	settings.Collation = input.Body.Collation
+	if source := input.Body.Source; source != nil && settings.Collation != "" {
+		err = fmt.Errorf("%w: collation cannot be combined with source, whose collation the copy has", tenant.ErrInvalidArgument)
+	} else if source != nil {
 		header, password, err = s.Tenants.CloneDatabase(ctx, name, settings, source.Database, tenant.RestorePoint(source.RestorePoint))
 	} else {
 		header, password, err = s.Tenants.CreateDatabase(ctx, name, settings)

@@ -48,6 +48,8 @@ const (
 	LockRequestAgeVersion Version = 6
 	// BacklogLimitVersion adds message.Response.IsOverBacklogLimit, and stores each large backlog of the backup with its database's usage.
 	BacklogLimitVersion Version = 7
+	// CollationVersion adds linguistic collations, catalog.IndexKey.Order and a database's default collation.
+	CollationVersion Version = 7
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 7
 )

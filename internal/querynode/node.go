@@ -148,6 +148,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 	}
 	config.Tenants.History, config.Tenants.CheckHistory = backup.NewReader(history), n.checkHistory
 	config.Tenants.ClusterSettings, config.Tenants.DecodeRoleName = controlClient.GetSettingsCache(), catalog.DecodeRoleName
+	config.Tenants.MakeInitialRecord = catalog.MakeInitialRecord
 	n.tenants = tenant.NewService(client, config.Tenants)
 	n.peers = peer.NewNetwork(peer.Config{
 		MaxVersion:    config.Control.MaxVersion,

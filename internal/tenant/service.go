@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keyedsemaphore"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // Options configures a Service and an Authenticator. The zero value is the default.
@@ -30,6 +31,8 @@ type Options struct {
 	CheckHistory func(context.Context) error
 	// DecodeRoleName, if set, returns the name in a catalog record of a role, and otherwise the empty string.
 	DecodeRoleName func(record kv.Pair) (string, error)
+	// MakeInitialRecord returns the catalog of a database with another default collation than that of code points.
+	MakeInitialRecord func(defaultOrder collation.Order) kv.Pair
 	// ClusterSettings, if set, says whether the default budget autoscales.
 	ClusterSettings *clusterconfig.Cache
 }
@@ -42,6 +45,8 @@ type Settings struct {
 	// ReadOnlyPassword is deleted by the empty string.
 	ReadOnlyPassword               *string
 	IsSuspended, IsDeleteProtected *bool
+	// Collation is empty or one of collation.Locales. Only CreateDatabase reads it.
+	Collation string
 }
 
 // Service validates and performs operations on databases. Besides ErrInvalidArgument, its methods return the errors of
@@ -62,11 +67,29 @@ func NewService(cluster kv.Cluster, options Options) *Service {
 
 // CreateDatabase creates an empty database. It returns the password, which is generated unless settings holds one.
 func (s *Service) CreateDatabase(ctx context.Context, name string, settings Settings) (kv.Header, string, error) {
+	state, err := s.makeInitialState(settings.Collation)
+	if err != nil {
+		return kv.Header{}, "", err
+	}
 	header, password, err := s.makeHeader(ctx, name, settings)
 	if err == nil {
-		header, err = s.cluster.CreateDatabaseFrom(ctx, name, header, nil)
+		header, err = s.cluster.CreateDatabaseFrom(ctx, name, header, state)
 	}
 	return header, password, err
+}
+
+// makeInitialState returns the content of a new database with the given default collation, which is nil for code point order.
+func (s *Service) makeInitialState(locale string) (kv.State, error) {
+	switch order, isFound := collation.LookupLocale(cmp.Or(locale, collation.Locales[collation.CodePoints])); {
+	case !isFound:
+		return nil, fmt.Errorf("%w: collation is %q, expected one of %q", ErrInvalidArgument, locale, collation.Locales)
+	case order == collation.CodePoints:
+		return nil, nil
+	case s.options.ClusterSettings != nil && !s.options.ClusterSettings.IsActive(clusterconfig.CollationVersion):
+		return nil, fmt.Errorf("%w: collation %s needs cluster version %d; finalize the upgrade", ErrInvalidArgument, locale, clusterconfig.CollationVersion)
+	default:
+		return func(yield func([]kv.Pair, error) bool) { yield([]kv.Pair{s.options.MakeInitialRecord(order)}, nil) }, nil
+	}
 }
 
 // makeHeader returns the settings of a new database, and its password.

@@ -22,7 +22,7 @@ type databaseFactory func(t *testing.T) (packedURL, splitURL string)
 func createInProcess(t *testing.T) (packedURL, splitURL string) {
 	const splitIndexCount = 40
 	node := sqltest.StartNode(t)
-	packedURL, splitURL = node.CreateDatabase("packed"), node.CreateDatabase("split")
+	packedURL, splitURL = node.CreateCollatedDatabase("packed", getDefaultOrder(t)), node.CreateCollatedDatabase("split", getDefaultOrder(t))
 	node.Cluster.SplitByIndex("split", splitIndexCount)
 	return packedURL, splitURL
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/sql/sqltest"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -25,11 +26,18 @@ var (
 	seedCount       = flag.Uint64("seeds", 4, "the number of seeds, each of which has its own schema")
 	statementCount  = flag.Int("statements", 500, "the number of statements per seed")
 	callCount       = flag.Int("calls", 4, "the number of calls per built-in function")
+	locale          = flag.String("locale", "C.UTF-8", "the default collation of the databases, unless -cluster is set")
 	replayDirectory = flag.String("replay-directory", "", "write a psql script that ends with the first difference of each seed here")
 )
 
+func getDefaultOrder(t *testing.T) collation.Order {
+	order, isFound := collation.LookupLocale(*locale)
+	require.True(t, isFound && (order == collation.CodePoints || !*usesCluster), "-locale %s", *locale)
+	return order
+}
+
 func connectToPostgres(t *testing.T) *pgconn.PgConn {
-	config := sqltest.CreatePostgresDatabase(t, *postgresURL)
+	config := sqltest.CreateCollatedPostgresDatabase(t, *postgresURL, getDefaultOrder(t))
 	config.RuntimeParams["jit"] = "off"
 	connection, err := pgconn.ConnectConfig(t.Context(), config)
 	require.NoError(t, err)

@@ -44,7 +44,12 @@ type RestoredDatabase struct {
 
 // CloneDatabase creates a database as a copy of source, or an empty one if source is nil.
 func (c *Client) CloneDatabase(ctx context.Context, name string, settings DatabaseSettings, source *Source) (CreatedDatabase, error) {
-	return call[CreatedDatabase](ctx, c, http.MethodPost, "/v1/databases", CreateDatabaseRequest{name, settings, source})
+	return c.SendCreateRequest(ctx, CreateDatabaseRequest{Name: name, DatabaseSettings: settings, Source: source})
+}
+
+// SendCreateRequest creates the database that request describes.
+func (c *Client) SendCreateRequest(ctx context.Context, request CreateDatabaseRequest) (CreatedDatabase, error) {
+	return call[CreatedDatabase](ctx, c, http.MethodPost, "/v1/databases", request)
 }
 
 // CreateSnapshot records a database's current state.

@@ -68,6 +68,8 @@ type CreateDatabaseRequest struct {
 	Name string `json:"name" doc:"Matches [a-z0-9_][a-z0-9_-]{0,62}."`
 	DatabaseSettings
 	Source *Source `json:"source,omitempty" doc:"The database to copy."`
+	// Collation is immutable, so a copy has that of its source.
+	Collation string `json:"collation,omitempty" doc:"The default collation of an empty database: C.UTF-8, which is the default, en_US.UTF-8, or ICU's en-US."`
 }
 
 // CreatedDatabase is a new database with its credentials, which no later request returns.

@@ -73,6 +73,7 @@ type bindFailure struct{ err error }
 
 func New(options plan.Options) *Binder {
 	b := &Binder{Options: options, Binding: plan.Binding{
+		DefaultOrder:   options.Catalog.GetDefaultOrder(),
 		ParameterTypes: slices.Clone(options.ParameterTypes),
 		Registers:      make([]plan.Column, 1, 32),
 	}}

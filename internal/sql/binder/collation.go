@@ -37,8 +37,8 @@ func (b *Binder) deriveCollation(e *plan.Expr) plan.DerivedCollation {
 		return e.Collation
 	}
 	input := b.mergeCollations(listCollationInputs(e))
-	if e.Call != nil && !input.IsDefault() {
-		call, err := e.Call.WithCollation(input.Collation)
+	if e.Call != nil {
+		call, err := e.Call.WithCollation(input.Collation, b.DefaultOrder)
 		b.check(err)
 		e.Call = call
 	}

@@ -340,6 +340,9 @@ func (b *Binder) bindCollate(s *scope, node *pg.CollateClause) *plan.Expr {
 	if catalog.FindCollation(name) == 0 {
 		b.failf(sqlstate.UndefinedObject, `collation "%s" for encoding "UTF8" does not exist`, name)
 	}
+	if b.Options.CheckCollation != nil {
+		b.check(b.Options.CheckCollation(name))
+	}
 	return &plan.Expr{Kind: plan.ExprCollate, Type: arg.Type, Args: []*plan.Expr{arg}, Name: name}
 }
 

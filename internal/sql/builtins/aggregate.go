@@ -104,12 +104,12 @@ func (r *reducer) GetResult(ctx *Context) (datum, error) {
 // selectExtreme specializes min for direction -1 and max for 1.
 func selectExtreme(direction int) func(call *Call) Implementation {
 	return func(call *Call) Implementation {
-		argumentType := call.ArgumentTypes[0]
+		argumentType := call.getOperandType()
 		if argumentType.Is(types.OidVector) {
 			// PostgreSQL uses the aggregate of arrays, whose order does not start with the length.
 			argumentType = types.Oid.GetArrayType()
 		}
-		compare := argumentType.GetComparator()
+		compare := argumentType.GetCollatedComparator(call.defaultOrder)
 		return adaptAggregate(func() Aggregator { return &extreme{compare: compare, direction: direction} })
 	}
 }

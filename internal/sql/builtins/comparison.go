@@ -59,13 +59,13 @@ func (o comparisonOperator) register(r *registry, left, right string) {
 
 func (o comparisonOperator) specialize(call *Call) Implementation {
 	results := [3]datum{types.NewBool(o.results[0]), types.NewBool(o.results[1]), types.NewBool(o.results[2])}
-	operandType := call.ArgumentTypes[0]
+	operandType, isEquality := call.getOperandType(), o.comparison == Equal || o.comparison == NotEqual
 	if !areAlwaysComparable(operandType, call.ArgumentTypes[1]) {
 		// An index or a hash table would not raise the errors.
 		function := *call.Function
 		function.Comparison, call.Function = NotComparison, &function
 		return adaptBinary(func(ctx *Context, a, b datum) (datum, error) {
-			order, err := containerComparison{ctx, o.comparison == Equal || o.comparison == NotEqual}.compare(operandType, a, b)
+			order, err := containerComparison{ctx, isEquality, call.defaultOrder}.compare(operandType, a, b)
 			return results[1+order], err
 		})
 	}
@@ -82,6 +82,9 @@ func (o comparisonOperator) specialize(call *Call) Implementation {
 		})
 	default:
 		compare := operandType.GetComparator()
+		if !isEquality {
+			compare = call.GetComparator()
+		}
 		return adaptBinary(func(_ *Context, a, b datum) (datum, error) { return results[1+compare(a, b)], nil })
 	}
 }

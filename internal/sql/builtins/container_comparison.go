@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -36,13 +37,16 @@ func checkComparable(t *sqlType) error {
 type containerComparison struct {
 	ctx *Context
 	// isEquality is set if only the difference of the result from 0 matters.
-	isEquality bool
+	isEquality   bool
+	defaultOrder collation.Order
 }
 
 func (c containerComparison) compare(t *sqlType, a, b datum) (int, error) {
 	switch {
-	case a.IsNull() || b.IsNull() || t.Family != types.FamilyRecord && t.Element == nil:
+	case a.IsNull() || b.IsNull():
 		return t.CompareNullable(a, b), c.ctx.Meter.Step(1)
+	case t.Family != types.FamilyRecord && t.Element == nil:
+		return t.GetCollatedComparator(c.defaultOrder)(a, b), c.ctx.Meter.Step(1)
 	case t.Is(types.OidVector):
 		return t.Compare(a, b), c.ctx.Meter.Step(len(a.GetArray().Elements))
 	case t.Family == types.FamilyRecord:

@@ -126,13 +126,16 @@ type Call struct {
 	// column of type Result, which may be a row type.
 	Columns   []types.Field
 	Collation collation.Collation // Of the arguments; see WithCollation.
+	// TextOrder is that of the strings that a comparison such as <, or min or max, orders.
+	TextOrder collation.Order
 	// IsAtomic forbids the called procedure to end the transaction.
 	IsAtomic bool
 	// Implementation receives the arguments as written. It is empty if the function has none.
 	Implementation
 
 	writtenTypes []*types.Type // The arguments' types before coercion.
-	spreadsArray bool          // The last argument is a VARIADIC array whose elements stand for arguments of types.Any.
+	defaultOrder collation.Order
+	spreadsArray bool // The last argument is a VARIADIC array whose elements stand for arguments of types.Any.
 }
 
 // CallSite describes a function call as written. An untyped literal, NULL or parameter has types.Unknown.

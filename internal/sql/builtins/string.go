@@ -26,8 +26,8 @@ func registerStrings(r *registry) {
 		r.add("octet_length("+name+") int4", adaptPureUnary(datum.GetShallowSize))
 	}
 	r.add("bit_length(text) int4", adaptPureUnary(func(text string) int { return 8 * len(text) }))
-	r.add("lower(text) text", mapCharacters(collation.Collation.ToLower))
-	r.add("upper(text) text", mapCharacters(collation.Collation.ToUpper))
+	r.add("lower(text) text", mapCharacters(collation.Collation.ToLowerInContext))
+	r.add("upper(text) text", mapCharacters(collation.Collation.ToUpperInContext))
 	r.add("initcap(text) text", adaptUnary(capitalizeWords))
 	r.add("reverse(text) text", adaptPureUnary(func(text string) string {
 		// The runtime's conversions to and from []rune cannot be interrupted.

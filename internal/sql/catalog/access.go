@@ -21,22 +21,13 @@ func FindOID(objects []NamedOID, name string) OID {
 	return 0
 }
 
-// DefaultCollation is the name of the database's collation.
-const DefaultCollation = "default"
-
-// Collations are the accepted collations, all of which order by code point.
-var Collations = []NamedOID{{100, DefaultCollation}, {811, "pg_c_utf8"}, {950, "C"}, {951, "POSIX"}, {962, "ucs_basic"}}
-
-// FindCollation returns the OID of the named collation, or 0.
-func FindCollation(name string) OID { return FindOID(Collations, name) }
-
 // AccessMethods are the accepted index methods.
 var AccessMethods = []NamedOID{{403, MethodBTree}, {405, "hash"}, {783, "gist"}, {2742, "gin"}, {3580, "brin"}, {4000, "spgist"}}
 
 // FindAccessMethod returns the OID of the named index method, or 0.
 func FindAccessMethod(name string) OID { return FindOID(AccessMethods, name) }
 
-// OperatorClass is a row of pg_opclass. No class changes how an index is stored.
+// OperatorClass is a row of pg_opclass. Only those of patterns change how an index is stored; see ChooseKeyOrder.
 type OperatorClass struct {
 	OID       OID
 	Method    string

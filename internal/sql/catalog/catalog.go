@@ -11,6 +11,8 @@ import (
 	"maps"
 	"slices"
 	"sync"
+
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // Catalog is one version of a database's schema. It is safe for concurrent use.
@@ -56,6 +58,8 @@ type counters struct {
 	hasNoOrphanKeys bool
 	// recoveryCount counts the forced recoveries of the home range while the database was split.
 	recoveryCount uint32
+	// defaultOrder is stored here because it never changes, and precedes every object.
+	defaultOrder collation.Order
 }
 
 // entry is an object with its stored form. Catalogs share it once it is decoded.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // formatVersion is the first byte of every record without tagged fields. The code methods in this file define the rest: each lists the
@@ -71,8 +72,11 @@ func newObject(kind byte) Object {
 func (n *counters) code(c *coder) {
 	codeInteger(c, &n.nextOID, &n.nextIndexID)
 	c.codeFlags(&n.isPublicExplicit, &n.bindsByIdentity, &n.hasNoOrphanKeys)
-	if c.hasOptionalSuffix(n.recoveryCount != 0) {
+	if c.hasOptionalSuffix(n.recoveryCount != 0 || n.defaultOrder != collation.CodePoints) {
 		codeInteger(c, &n.recoveryCount)
+	}
+	if c.hasOptionalSuffix(n.defaultOrder != collation.CodePoints) {
+		c.codeOrder(&n.defaultOrder)
 	}
 }
 

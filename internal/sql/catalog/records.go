@@ -119,8 +119,8 @@ func getStoredKind(record string) byte {
 }
 
 func (c *Catalog) newDecoder(record string) coder {
-	if len(record) < recordHeaderSize || record[0] < formatVersion || record[0] > entryListFormatVersion {
-		return coder{isDecoding: true, catalog: c, err: fmt.Errorf("the format version is not from %d to %d", formatVersion, entryListFormatVersion)}
+	if len(record) < recordHeaderSize || record[0] < formatVersion || record[0] > keyOrderFormatVersion {
+		return coder{isDecoding: true, catalog: c, err: fmt.Errorf("the format version is not from %d to %d", formatVersion, keyOrderFormatVersion)}
 	}
 	return coder{isDecoding: true, catalog: c, input: record[recordHeaderSize:]}
 }

@@ -9,6 +9,7 @@ import (
 	"sync"
 
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 //go:embed system_relations.txt
@@ -101,7 +102,11 @@ func parseSystemRelation(line string) *Table {
 			columnType = types.Varchar.WithTypmod(yesOrNoTypmod)
 		}
 		table.LastColumnID++
-		table.Columns = append(table.Columns, Column{ID: table.LastColumnID, Name: name, Type: columnType})
+		column := Column{ID: table.LastColumnID, Name: name, Type: columnType}
+		if columnType.GetCollation() == collation.Default && (relationKind != "v" || table.SchemaOID == InformationSchemaOID) {
+			column.Collation = collation.C.String()
+		}
+		table.Columns = append(table.Columns, column)
 	}
 	table.RowType = types.NewRecordType(table.getFields())
 	table.IsSystemView = relationKind == "v"

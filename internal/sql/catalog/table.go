@@ -105,7 +105,7 @@ type Column struct {
 	// hold no entry for it. If it is not NULL, writers must store NULL explicitly.
 	MissingValue types.Datum
 	Tuning       *ColumnTuning // Nil for the defaults.
-	Collation    string        // An explicit COLLATE name; every accepted collation orders by code point.
+	Collation    string        // An explicit COLLATE name.
 	Comment      string
 }
 
@@ -182,8 +182,10 @@ type IndexKey struct {
 	Descending    bool
 	NullsFirst    bool
 	OriginalName  string // The name that a since renamed column had when the index was created, or empty.
-	OperatorClass string // A non-default operator class; it does not affect the order.
-	Collation     string
+	OperatorClass string // A non-default operator class.
+	Collation     string // An explicit COLLATE name.
+	// Order is that of the strings in the stored entries. A scan may rely on it, whichever collations have led to it.
+	Order collation.Order
 }
 
 // Check is a CHECK constraint.

@@ -13,13 +13,17 @@ const taggedFormatVersion = 2
 // and its `backup restore` can import such a record, so it must fail to decode it.
 const entryListFormatVersion = 3
 
+// keyOrderFormatVersion is taggedFormatVersion with keyOrdersTag, without which release 83917fea would write other keys.
+const keyOrderFormatVersion = 4
+
 const (
 	aclsTag = iota + 1
 	ownerTag
 	rowSecurityTag
 	recordsRevocationsTag
 	entryListsTag
-	lastKnownTag = entryListsTag
+	keyOrdersTag
+	lastKnownTag = keyOrdersTag
 )
 
 type taggedField struct {
@@ -33,6 +37,9 @@ func (f *taggedField) code(c *coder) {
 }
 
 func selectFormatVersion(fields []taggedField) byte {
+	if slices.ContainsFunc(fields, func(field taggedField) bool { return field.tag == keyOrdersTag }) {
+		return keyOrderFormatVersion
+	}
 	if slices.ContainsFunc(fields, func(field taggedField) bool { return field.tag == entryListsTag }) {
 		return entryListFormatVersion
 	}
@@ -55,6 +62,8 @@ func findFieldCoder(object Object, tag uint32) (code func(*coder), isSet bool) {
 		return func(c *coder) { c.codeFlags(&header.recordsRevocations) }, header.recordsRevocations
 	case tag == entryListsTag && isTable:
 		return table.codeEntryListIDs, slices.ContainsFunc(table.Indexes, func(index *Index) bool { return index.EntryListID != 0 })
+	case tag == keyOrdersTag && isTable:
+		return table.codeKeyOrders, table.hasCollatedKeys()
 	}
 	return nil, false
 }

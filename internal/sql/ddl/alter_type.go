@@ -14,6 +14,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -36,6 +37,8 @@ func (t *tableEditor) alterColumnTypes(commands []*pg.AlterTableCmd) error {
 		}
 		definition := command.Def.GetColumnDef()
 		source := cmp.Or(definition.RawDefault, pg.MakeColumnRefNode(makeNameList(column.Name), -1))
+		getTextOrder := func() collation.Order { return column.GetCollatedType().GetTextOrder(t.Catalog.GetDefaultOrder()) }
+		oldOrder := getTextOrder()
 		isUnchanged, err := t.changeColumnType(column, definition, source)
 		if err != nil {
 			return err
@@ -48,7 +51,7 @@ func (t *tableEditor) alterColumnTypes(commands []*pg.AlterTableCmd) error {
 			return err
 		}
 		transforms[column.ID] = t.pinCatalog(transform)
-		changedIDs, needsRebuild = append(changedIDs, column.ID), needsRebuild || !isUnchanged
+		changedIDs, needsRebuild = append(changedIDs, column.ID), needsRebuild || !isUnchanged || getTextOrder() != oldOrder
 	}
 	// Stored values that no longer decode must not reach the catalog; the rebuild reads them through old.
 	for _, id := range changedIDs {
@@ -91,7 +94,7 @@ func (t *tableEditor) changeColumnType(column *catalog.Column, definition *pg.Co
 	if err := cmp.Or(t.checkColumnType(column.Name, target), t.checkRowTypeNotStored(action, nil), t.checkTypeNotInStoredText(action)); err != nil {
 		return false, err
 	}
-	if column.Collation, err = resolveCollation(definition.CollClause.GetCollname(), target); err != nil {
+	if column.Collation, err = t.resolveCollation(definition.CollClause.GetCollname(), target); err != nil {
 		return false, err
 	}
 	if column.Generated != "" && definition.RawDefault != nil {
@@ -282,18 +285,24 @@ func (t *tableEditor) rebindExpressions(oldFormatter *deparse.Formatter, old *ca
 	}
 	hasChangedExpression := false
 	for index := range t.table.IterateIndexes() {
-		if referencesAny(catalog.ListColumnIDs(index.Dependencies, old.OID), changedIDs) {
+		isRebound := referencesAny(catalog.ListColumnIDs(index.Dependencies, old.OID), changedIDs)
+		if isRebound {
 			hasChangedExpression = true
 			if err := t.rebindIndex(index, reparse); err != nil {
 				return false, err
 			}
 		}
 		for i := range index.Keys {
-			if key := &index.Keys[i]; key.ColumnID != 0 {
+			key := &index.Keys[i]
+			if key.ColumnID != 0 {
 				key.Type = t.table.GetColumn(key.ColumnID).Type
 			}
-			if err := t.normalizeOperatorClass(index, &index.Keys[i]); err != nil {
+			if err := t.normalizeOperatorClass(index, key); err != nil {
 				return false, err
+			}
+			// The stored type of an expression lacks its collation.
+			if isRebound || slices.Contains(changedIDs, key.ColumnID) {
+				key.Order = t.Catalog.ChooseKeyOrder(t.table, index, key)
 			}
 		}
 	}

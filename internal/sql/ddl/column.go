@@ -8,12 +8,14 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/deparse"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -91,7 +93,7 @@ func (e *executor) resolveColumnType(definition *pg.ColumnDef) (columnType *type
 }
 
 // resolveCollation returns the name to store for a COLLATE clause, which is empty for the default.
-func resolveCollation(names []*pg.Node, valueType *types.Type) (string, error) {
+func (e *executor) resolveCollation(names []*pg.Node, valueType *types.Type) (string, error) {
 	if len(names) == 0 {
 		return "", nil
 	}
@@ -103,10 +105,18 @@ func resolveCollation(names []*pg.Node, valueType *types.Type) (string, error) {
 		return "", sqlstate.Errorf(sqlstate.UndefinedObject, `collation "%s" for encoding "UTF8" does not exist`, name)
 	case !valueType.IsCollatable():
 		return "", sqlstate.Errorf(sqlstate.DatatypeMismatch, "collations are not supported by type %s", valueType)
-	case name == catalog.DefaultCollation:
+	case name == catalog.DefaultCollation && valueType.GetDeclaredCollation().IsDefault():
 		return "", nil
 	}
-	return name, nil
+	return name, e.checkCollationActive(name)
+}
+
+// checkCollationActive keeps a collation that the previous release lacks out of the catalog until the upgrade is final.
+func (e *executor) checkCollationActive(name string) error {
+	if collation.Lookup(name).IsLinguistic() && !e.host.IsVersionActive(clusterconfig.CollationVersion) {
+		return sqlstate.Unsupportedf(`storing collation "%s" before the cluster's upgrade is finalized`, name)
+	}
+	return nil
 }
 
 // defineColumn adds a column with its default, identity and nullability. It returns the column's other constraints
@@ -120,7 +130,7 @@ func (t *tableEditor) defineColumn(definition *pg.ColumnDef) ([]*pg.Constraint, 
 	if err != nil {
 		return nil, err
 	}
-	if column.Collation, err = resolveCollation(definition.CollClause.GetCollname(), columnType); err != nil {
+	if column.Collation, err = t.resolveCollation(definition.CollClause.GetCollname(), columnType); err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(t.checkColumnConstraints(definition, isSerial), setColumnStorage(column, definition.StorageName, definition.Compression)); err != nil {

@@ -21,6 +21,7 @@ import (
 func (e *executor) getFormatter() *deparse.Formatter {
 	formatter := pgcatalog.NewFormatter(e.Environment, deparse.StyleStored)
 	formatter.Output.SearchPath, formatter.Input.Meter = catalog.StoredSearchPath, e.Meter
+	formatter.Input.CheckCollation = e.checkCollationActive
 	return formatter
 }
 

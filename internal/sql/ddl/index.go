@@ -150,7 +150,7 @@ func (t *tableEditor) appendIndexKey(index *catalog.Index, element *pg.IndexElem
 		return err
 	}
 	var err error
-	if key.Collation, err = resolveCollation(element.Collation, key.Type); err != nil {
+	if key.Collation, err = t.resolveCollation(element.Collation, key.Type); err != nil {
 		return err
 	}
 	if names := catalog.GetStrings(element.Opclass); len(names) > 0 {
@@ -159,6 +159,7 @@ func (t *tableEditor) appendIndexKey(index *catalog.Index, element *pg.IndexElem
 	if err := t.normalizeOperatorClass(index, &key); err != nil {
 		return err
 	}
+	key.Order = t.Catalog.ChooseKeyOrder(t.table, index, &key)
 	index.Keys = append(index.Keys, key)
 	return nil
 }

@@ -46,7 +46,7 @@ func (p *parallelAggregation) newWorker() *aggregateWorker {
 		Settings: parent.context.Settings, StatementTime: parent.context.StatementTime, Meter: parent.meter.NewWorker(), Session: absentSession{}}}
 	environment.Host, environment.Names, environment.BufferMeter = environment, absentSession{}, environment.Meter
 	environment.Meter.SetReporter(w)
-	w.attach(environment, &plan.Binding{})
+	w.attach(environment, &plan.Binding{DefaultOrder: parent.binding.DefaultOrder})
 	w.literalLocation, w.literalTime = parent.literalLocation, parent.literalTime
 	return w
 }

@@ -100,7 +100,7 @@ func (e *execution) compileCoalesce(expr *plan.Expr) evaluator {
 }
 
 func (e *execution) compileGreatest(expr *plan.Expr) evaluator {
-	args, compare, sign := e.compileOperands(expr.Args), expr.Type.GetComparator(), 1
+	args, compare, sign := e.compileOperands(expr.Args), expr.Type.GetCollatedComparator(e.binding.DefaultOrder), 1
 	if expr.Negated {
 		sign = -1
 	}
@@ -148,7 +148,7 @@ func (e *execution) compileCase(expr *plan.Expr) evaluator {
 func (e *execution) compileRowComparison(expr *plan.Expr) evaluator {
 	orders := make([]evaluator, len(expr.Args))
 	for i, pair := range expr.Args {
-		compare := pair.Args[0].Type.GetComparator()
+		compare := pair.Call.GetComparator()
 		orders[i] = e.compileBinary(func(_ *builtins.Context, a, b types.Datum) (types.Datum, error) {
 			return types.NewInt(int64(compare(a, b))), nil
 		}, pair.Args, true)

@@ -23,7 +23,7 @@ type mergedInput struct {
 }
 
 func (e *execution) buildMergeAppend(node *plan.MergeAppend) operator {
-	o := &mergeAppend{execution: e, keyComparator: newKeyComparator(node.Keys), sortKeys: e.compileOperands(plan.ListSortExprs(node.Keys))}
+	o := &mergeAppend{execution: e, keyComparator: e.newKeyComparator(node.Keys), sortKeys: e.compileOperands(plan.ListSortExprs(node.Keys))}
 	for index, input := range node.Inputs {
 		columns := node.ListInputColumns(index)
 		o.inputs[index] = mergedInput{operator: e.build(input), columns: columns, row: e.newScratch(len(columns)), key: e.newScratch(len(node.Keys))}

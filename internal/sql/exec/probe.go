@@ -48,7 +48,7 @@ func runProbes(environment *Environment, txn kv.Txn, statement *plan.Statement, 
 	scale int, measurements plan.Measurements) error {
 	p := &prober{txn: txn, scale: scale}
 	p.initialize(&statement.Binding)
-	p.attach(environment, &plan.Binding{})
+	p.attach(environment, &plan.Binding{DefaultOrder: statement.DefaultOrder})
 	defer p.detach()
 	copy(p.parameters, parameters)
 	runs := make([]*probeRun, len(probes))

@@ -11,6 +11,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sql/types/jsonb"
 )
 
@@ -89,7 +90,8 @@ func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index, isSh
 // setBound lets storage omit the rows whose column key sorts after value. A NULL value removes the bound.
 func (b *selectionBuilder) setBound(key plan.SortKey, value types.Datum) {
 	column := b.findColumn(key.Expr)
-	if column == nil || !isOrderedAsStored(column.Type) || value.IsNull() && b.bound == nil {
+	isCollated := key.Expr.Type.GetTextOrder(b.execution.binding.DefaultOrder) != collation.CodePoints
+	if column == nil || !isOrderedAsStored(column.Type) || isCollated || value.IsNull() && b.bound == nil {
 		return
 	}
 	passing := fields.Less | fields.Equal
@@ -272,6 +274,8 @@ func (b *selectionBuilder) compileOperator(condition *plan.Expr) testAppender {
 	left, right, comparison := condition.Args[0], condition.Args[1], condition.Call.Function.Comparison
 	column := b.findColumn(left)
 	switch {
+	case condition.Call.TextOrder != collation.CodePoints:
+		return nil
 	case condition.Kind == plan.ExprAny:
 		return b.compileArrayComparison(condition)
 	case column != nil && condition.Name == "~~" && column.Type.Family == types.FamilyText:

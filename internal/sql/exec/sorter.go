@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 const (
@@ -20,12 +21,17 @@ const (
 
 // keyComparator orders rows by their leading values.
 type keyComparator struct {
-	keys        []plan.SortKey
-	comparators []func(a, b types.Datum) int
+	keys         []plan.SortKey
+	comparators  []func(a, b types.Datum) int
+	defaultOrder collation.Order
 }
 
-func newKeyComparator(keys []plan.SortKey) keyComparator {
-	return keyComparator{keys, listComparators(plan.ListTypes(plan.ListSortExprs(keys)))}
+func (e *execution) newKeyComparator(keys []plan.SortKey) keyComparator {
+	c := keyComparator{keys: keys, defaultOrder: e.binding.DefaultOrder}
+	for _, key := range keys {
+		c.comparators = append(c.comparators, key.Expr.Type.GetCollatedComparator(c.defaultOrder))
+	}
+	return c
 }
 
 func (c *keyComparator) compareRows(a, b []types.Datum) int {
@@ -77,7 +83,7 @@ type sorter struct {
 }
 
 func (e *execution) newSorter(keys []plan.SortKey, payloadTypes []*types.Type) *sorter {
-	s := &sorter{keyComparator: newKeyComparator(keys), rows: e.newRowBuffer(len(keys) + len(payloadTypes)), payloadTypes: payloadTypes}
+	s := &sorter{keyComparator: e.newKeyComparator(keys), rows: e.newRowBuffer(len(keys) + len(payloadTypes)), payloadTypes: payloadTypes}
 	s.stepsPerRow = len(payloadTypes) + getRowStepCount(plan.ListTypes(plan.ListSortExprs(keys)))
 	isOpaque := func(t *types.Type) bool { return !isEncodable(t) }
 	if !slices.ContainsFunc(payloadTypes, isOpaque) && !slices.ContainsFunc(plan.ListTypes(plan.ListSortExprs(keys)), isOpaque) {
@@ -149,7 +155,7 @@ func (s *sorter) packRows() error {
 func (s *sorter) addPacked(row []types.Datum) error {
 	encoded := s.encoded[:0]
 	for i := range s.keys {
-		encoded = s.keys[i].Expr.Type.AppendSortKey(encoded, row[i], s.keys[i].KeyOrder)
+		encoded = s.keys[i].Expr.Type.AppendSortKey(encoded, row[i], s.keys[i].KeyOrder, s.defaultOrder)
 	}
 	keySize := len(encoded)
 	for _, value := range row[len(s.keys):] {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sql/types/datetime"
 )
 
@@ -21,8 +22,9 @@ const (
 	userRoleOID                      = catalog.UserRoleOID
 
 	utf8Encoding = 6
-	localeName   = "C.UTF-8"
 )
+
+var localeProviders = [collation.OrderCount]rune{collation.CodePoints: 'b', collation.LibcOrder: 'c', collation.ICUOrder: 'i'}
 
 func findName(objects []catalog.NamedOID, oid catalog.OID) (string, bool) {
 	for _, object := range objects {
@@ -34,9 +36,14 @@ func findName(objects []catalog.NamedOID, oid catalog.OID) (string, bool) {
 }
 
 func (s *scan) listDatabases() {
+	order := s.Catalog.GetDefaultOrder()
+	locale, libcLocale := any(collation.Locales[order]), collation.Locales[min(order, collation.LibcOrder)]
+	if order == collation.LibcOrder {
+		locale = nil
+	}
 	added := s.add("oid", databaseOID, "datname", s.Session.GetDatabaseName(), "datdba", userRoleOID, "encoding", utf8Encoding,
-		"datlocprovider", 'b', "datlocale", localeName, "datallowconn", true, "datconnlimit", -1, "dattablespace", defaultTablespaceOID,
-		"datcollate", localeName, "datctype", localeName)
+		"datlocprovider", localeProviders[order], "datlocale", locale, "datallowconn", true, "datconnlimit", -1, "dattablespace", defaultTablespaceOID,
+		"datcollate", libcLocale, "datctype", libcLocale)
 	s.setACL(added, "datacl", &s.Catalog.GetDatabase().Header, catalog.ACLScope{Kind: catalog.ACLDatabase})
 }
 
@@ -95,9 +102,10 @@ func (s *scan) listOperatorClasses() {
 }
 
 func (s *scan) listCollations() {
-	for _, collation := range catalog.Collations {
-		s.add("oid", collation.OID, "collname", collation.Name, "collnamespace", catalog.SystemSchemaOID, "collowner", systemRoleOID,
-			"collprovider", choose(collation.Name == catalog.DefaultCollation, 'd', 'c'), "collisdeterministic", true, "collencoding", -1)
+	for _, named := range catalog.Collations {
+		provider := choose(collation.Lookup(named.Name).GetOrder(collation.CodePoints) == collation.ICUOrder, 'i', 'c')
+		s.add("oid", named.OID, "collname", named.Name, "collnamespace", catalog.SystemSchemaOID, "collowner", systemRoleOID,
+			"collprovider", choose(named.Name == catalog.DefaultCollation, 'd', provider), "collisdeterministic", true, "collencoding", -1)
 	}
 }
 

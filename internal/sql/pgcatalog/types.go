@@ -43,7 +43,7 @@ func getCollationOID(t *types.Type, name string) catalog.OID {
 	if !t.IsCollatable() {
 		return 0
 	}
-	return catalog.FindCollation(cmp.Or(name, choose(cmp.Or(t.Element, t).Is(types.Name), "C", catalog.DefaultCollation)))
+	return catalog.FindCollation(cmp.Or(name, t.GetDeclaredCollation().String()))
 }
 
 // firstSystemRowTypeOID starts a range that PostgreSQL 17 leaves unused.

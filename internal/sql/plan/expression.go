@@ -67,7 +67,7 @@ const (
 	ExprAll
 	// ExprRowCompare orders two rows with the operator Name. Args holds one ExprOperator per pair of fields.
 	ExprRowCompare
-	// ExprCollate is Args[0] COLLATE Name. Every collation orders by code point.
+	// ExprCollate is Args[0] COLLATE Name.
 	ExprCollate
 	// ExprSubquery is Subquery. For SubqueryAny and SubqueryAll, Args[0] is the comparison of the left operand
 	// with the subquery's target columns.
@@ -350,7 +350,7 @@ func (e *Expr) hasSameOperation(other *Expr) bool {
 	if e.Kind == ExprParameter || e.IsRegister() {
 		return true
 	}
-	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || !e.HasSameName(other)) ||
+	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || e.Call.TextOrder != other.Call.TextOrder || !e.HasSameName(other)) ||
 		e.Kind == ExprCollate && e.Name != other.Name {
 		return false
 	}

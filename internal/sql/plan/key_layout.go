@@ -6,6 +6,7 @@ import (
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // GetKeyFormat returns the format in which storage can convert between values of t and keys, or fields.KeyNone.
@@ -32,7 +33,8 @@ func (n *Scan) FindKeyLayout() *fields.KeyLayout {
 		if column.Format == fields.KeyNone {
 			break
 		}
-		if key.ColumnID != 0 {
+		// Storage can skip a collated key, but cannot decode it.
+		if key.ColumnID != 0 && key.Order == collation.CodePoints {
 			if position := n.Table.FindColumnByID(key.ColumnID); missing[position] != 0 {
 				column.FieldID, missing[position] = uint64(key.ColumnID), 0
 			}

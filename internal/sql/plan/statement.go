@@ -10,6 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -37,6 +38,8 @@ type Options struct {
 	IsCursor bool
 	// LookupSystemFunctions, if set, returns further functions of pg_catalog with the given name.
 	LookupSystemFunctions func(name string) []*builtins.Function
+	// CheckCollation, if set, can reject the name in a COLLATE clause.
+	CheckCollation func(name string) error
 	// ResolveVariable, if set, is tried for every column reference, with the parts of its dotted name.
 	ResolveVariable func(names []string) (Variable, bool)
 	// ResultTypes, if set, are the types to which the result columns are coerced, as in an assignment, where a cast
@@ -80,6 +83,8 @@ const (
 
 // Binding holds what the binder learns about a statement or an expression.
 type Binding struct {
+	// DefaultOrder is that of the catalog's default collation.
+	DefaultOrder collation.Order
 	// ParameterTypes has the type of each parameter. It is nil only for an index that no external variable uses.
 	ParameterTypes []*types.Type
 	// Registers describes each register, indexed by ColumnID.

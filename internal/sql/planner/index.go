@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // indexMatcher turns the filters of a table into the key constraints of a scan over one index.
@@ -222,7 +223,7 @@ func (m *indexMatcher) convertInSubquery(condition, key *plan.Expr) *plan.Expr {
 }
 
 func (m *indexMatcher) matchRange(position int) {
-	key := m.index.keys[position]
+	key, textOrder := m.index.keys[position], m.index.index.Keys[position].Order
 	if !key.Type.HasOrderedKey() {
 		return
 	}
@@ -234,7 +235,7 @@ func (m *indexMatcher) matchRange(position int) {
 	for _, filter := range m.filters {
 		comparison, value := m.orientComparison(filter, key, isSameKey)
 		if value != nil && value.Type.Family == key.Type.Family {
-			if m.setBound(comparison, value) {
+			if filter.Call.TextOrder == textOrder && m.setBound(comparison, value) {
 				m.use(filter, true, rangeSelectivity)
 			}
 		} else if plan.IsTemporal(key.Type) {
@@ -242,7 +243,7 @@ func (m *indexMatcher) matchRange(position int) {
 		}
 	}
 	for _, filter := range m.filters {
-		if filter.Kind == plan.ExprOr {
+		if filter.Kind == plan.ExprOr && key.Type.GetTextOrder(m.DefaultOrder) == textOrder {
 			m.matchDisjunctionBound(filter, key, builtins.Less, builtins.LessOrEqual)
 			m.matchDisjunctionBound(filter, key, builtins.Greater, builtins.GreaterOrEqual)
 		}
@@ -251,7 +252,7 @@ func (m *indexMatcher) matchRange(position int) {
 		switch {
 		case m.scan.Lower != nil || m.scan.Upper != nil || m.scan.LikePattern != nil:
 			return
-		case m.isPrefixMatch(filter, key):
+		case textOrder == collation.CodePoints && m.isPrefixMatch(filter, key):
 			m.scan.LikePattern = filter.Args[1]
 			m.use(filter, false, rangeSelectivity)
 		case filter.Kind == plan.ExprIsNull && filter.Negated && isSameKey(filter.Args[0], key) &&
@@ -269,7 +270,8 @@ func (m *indexMatcher) matchDisjunctionBound(disjunction, key *plan.Expr, exclus
 	for index, branch := range disjunction.Args {
 		for _, term := range plan.SplitConjunction(branch) {
 			comparison, value := m.orientComparison(term, key, isSameKey)
-			if (comparison == exclusive || comparison == inclusive || comparison == builtins.Equal) && value.Type.Family == key.Type.Family {
+			isLimit := (comparison == exclusive || comparison == inclusive) && term.Call.TextOrder == key.Type.GetTextOrder(m.DefaultOrder)
+			if (isLimit || comparison == builtins.Equal) && value.Type.Family == key.Type.Family {
 				bound.Args = append(bound.Args, value)
 				break
 			}
@@ -327,7 +329,7 @@ func (m *indexMatcher) matchRowComparison(filter *plan.Expr, position int) {
 			break
 		}
 		pairComparison, value := m.orientComparison(pair, m.index.keys[position+i], isSameKey)
-		if value == nil || i > 0 && pairComparison != comparison {
+		if value == nil || pair.Call.TextOrder != definitions[position+i].Order || i > 0 && pairComparison != comparison {
 			break
 		}
 		comparison, values = pairComparison, append(values, value)

@@ -6,6 +6,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // This file requests probes for the candidates of a choice, and replaces the guesses of cost.go by their results.
@@ -273,7 +274,9 @@ func (m *scanMeasurer) getEntryCost(scan *plan.Scan) float64 {
 		if key.ColumnID == 0 || plan.GetKeyFormat(key.Type) == 0 {
 			break
 		}
-		needed = needed.Subtract(plan.NewColumnSet(m.source.Columns[scan.Table.FindColumnByID(key.ColumnID)]))
+		if key.Order == collation.CodePoints {
+			needed = needed.Subtract(plan.NewColumnSet(m.source.Columns[scan.Table.FindColumnByID(key.ColumnID)]))
+		}
 	}
 	if needed.IsEmpty() && m.source.KeyColumn == 0 {
 		return cost

@@ -7,6 +7,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // These stand for a consumer that needs one row, and for a join that needs as many as its own consumer.
@@ -98,7 +99,8 @@ func prefetchFirstScan(input, repeated plan.Node, limit *plan.Limit) {
 			return
 		}
 		source, hint.Fields[i] = scan, plan.PrefetchField{ColumnID: uint64(column.ID), Format: plan.GetKeyFormat(column.Type)}
-		if key := &target.Index.Keys[i]; hint.Fields[i].Format == fields.KeyNone || key.Descending || key.Type.Family != column.Type.Family {
+		if key := &target.Index.Keys[i]; hint.Fields[i].Format == fields.KeyNone || key.Descending || key.Type.Family != column.Type.Family ||
+			key.Order != collation.CodePoints {
 			return
 		}
 	}

@@ -317,7 +317,9 @@ func isDeterminedBy(q *plan.Query, expr *plan.Expr, keys []*plan.Expr) bool {
 func (q *queryPlanner) translateOrder(order []plan.SortKey) []plan.SortKey {
 	var translated []plan.SortKey
 	for _, key := range order {
-		if key.Expr = q.translate(key.Expr); key.Expr == nil || key.Expr.IsVolatile() {
+		// An operand of a set operation can have another collation than the result.
+		textOrder := key.Expr.Type.GetTextOrder(q.DefaultOrder)
+		if key.Expr = q.translate(key.Expr); key.Expr == nil || key.Expr.IsVolatile() || key.Expr.Type.GetTextOrder(q.DefaultOrder) != textOrder {
 			return nil
 		}
 		translated = append(translated, key)

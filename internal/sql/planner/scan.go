@@ -194,7 +194,7 @@ func (m *indexMatcher) providesOrder(source *plan.Source, r request, isReverse b
 		definition, isNullable := m.index.index.Keys[position], m.isNullable(source, position)
 		isAlwaysNull := position < len(m.scan.Matches) && m.scan.Matches[position].MatchesNull
 		if !isAlwaysNull && (!m.index.keys[position].Type.HasOrderedKey() || (definition.Descending != isReverse) != key.Descending ||
-			isNullable && (definition.NullsFirst != isReverse) != key.NullsFirst) {
+			definition.Order != key.Expr.Type.GetTextOrder(m.DefaultOrder) || isNullable && (definition.NullsFirst != isReverse) != key.NullsFirst) {
 			return false
 		}
 		hasNullKey = hasNullKey || isNullable

@@ -17,6 +17,8 @@ import (
 	"github.com/baltra/baltradb/internal/peer"
 	"github.com/baltra/baltradb/internal/pgwire"
 	"github.com/baltra/baltradb/internal/sql"
+	"github.com/baltra/baltradb/internal/sql/catalog"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/storage/storagetest"
 	"github.com/baltra/baltradb/internal/tenant"
 )
@@ -103,6 +105,16 @@ func (n *Node) CreateDatabaseWithBudget(name string, budget admission.Budget) st
 	verifier, err := tenant.MakeVerifier(Password, tenant.DefaultIterationCount)
 	require.NoError(n.t, err)
 	_, err = n.Cluster.CreateDatabase(n.t.Context(), name, verifier, budget)
+	require.NoError(n.t, err)
+	return n.GetURL(name)
+}
+
+// CreateCollatedDatabase is CreateDatabase with the given default collation.
+func (n *Node) CreateCollatedDatabase(name string, order collation.Order) string {
+	budget := storagetest.UnlimitedBudget
+	_, _, err := tenant.NewService(n.Cluster, tenant.Options{MakeInitialRecord: catalog.MakeInitialRecord}).CreateDatabase(n.t.Context(), name, tenant.Settings{
+		Password: new(Password), RUPerSecond: &budget.RUPerSecond, BurstRU: &budget.BurstRU, MaxStorageSize: new(int64(1 << 60)), Collation: collation.Locales[order],
+	})
 	require.NoError(n.t, err)
 	return n.GetURL(name)
 }

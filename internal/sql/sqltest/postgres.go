@@ -8,6 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 // dropCreatedRoles takes effect after the last test, because PostgreSQL's roles belong to the whole server.
@@ -18,6 +20,15 @@ EXCEPTION WHEN undefined_object OR internal_error THEN END $$`
 
 // CreatePostgresDatabase creates a database whose owner is not a superuser, and drops it after the test.
 func CreatePostgresDatabase(t testing.TB, superuserURL string) *pgconn.Config {
+	return CreateCollatedPostgresDatabase(t, superuserURL, collation.CodePoints)
+}
+
+// CreateCollatedPostgresDatabase is CreatePostgresDatabase with the given default collation.
+func CreateCollatedPostgresDatabase(t testing.TB, superuserURL string, order collation.Order) *pgconn.Config {
+	locale := "LOCALE '" + collation.Locales[order] + "'"
+	if order == collation.ICUOrder {
+		locale = "LOCALE_PROVIDER icu ICU_" + locale
+	}
 	require.NotEmpty(t, superuserURL, "an empty URL would connect to the default server")
 	config, err := pgconn.ParseConfig(superuserURL)
 	require.NoError(t, err)
@@ -31,7 +42,7 @@ func CreatePostgresDatabase(t testing.TB, superuserURL string) *pgconn.Config {
 	})
 	for _, statement := range []string{
 		"DO $$ BEGIN CREATE ROLE sqltest CREATEROLE LOGIN PASSWORD 'sqltest'; EXCEPTION WHEN duplicate_object OR unique_violation THEN END $$",
-		"CREATE DATABASE " + name + " OWNER sqltest TEMPLATE template0 ENCODING 'UTF8' LOCALE 'C.UTF-8'",
+		"CREATE DATABASE " + name + " OWNER sqltest TEMPLATE template0 ENCODING 'UTF8' " + locale,
 		"ALTER DATABASE " + name + " SET timezone = 'UTC'",
 		"ALTER DATABASE " + name + " SET default_transaction_isolation = 'serializable'",
 	} {

@@ -11,7 +11,7 @@ import (
 // AppendKeyValue appends value, which may be NULL, as one column of an index key. The value's type must be in the
 // family of column.Type.
 func AppendKeyValue(key []byte, column *catalog.IndexKey, value types.Datum) []byte {
-	return column.Type.AppendKey(key, value, getKeyOrder(column))
+	return column.Type.AppendCollatedKey(key, value, getKeyOrder(column), column.Order)
 }
 
 func getKeyOrder(column *catalog.IndexKey) types.KeyOrder {
@@ -74,7 +74,7 @@ func makeBoundary(prefix []byte, column *catalog.IndexKey, value types.Datum, is
 }
 
 // MakeTextPrefixSpan returns the entries that start with prefix and whose next key column, which is of
-// types.FamilyText, starts with text. The span does not alias prefix.
+// types.FamilyText and in code point order, starts with text. The span does not alias prefix.
 func MakeTextPrefixSpan(prefix []byte, column *catalog.IndexKey, text string) keys.Span {
 	return keys.MakePrefixSpan(types.AppendTextPrefixKey(slices.Clone(prefix), text, getKeyOrder(column)))
 }

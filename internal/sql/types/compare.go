@@ -12,7 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/types/jsonb"
 )
 
-// Compare orders two non-NULL values of t's family. t must be comparable.
+// Compare orders two non-NULL values of t's family, and their strings by code point. t must be comparable.
 func (t *Type) Compare(a, b Datum) int {
 	if t.Family == FamilyArray {
 		return t.compareArrays(a, b)
@@ -84,8 +84,10 @@ func (t *Type) compareArrays(a, b Datum) int {
 		slices.CompareFunc(x.Dimensions, y.Dimensions, func(m, n Dimension) int { return cmp.Compare(m.LowerBound, n.LowerBound) }))
 }
 
-// compareRecords orders fields of different families by family, since anonymous records can differ in type.
-func compareRecords(a, b Datum) int {
+func compareRecords(a, b Datum) int { return compareRecordsFunc(a, b, (*Type).CompareNullable) }
+
+// compareRecordsFunc orders fields of different families by family, since anonymous records can differ in type.
+func compareRecordsFunc(a, b Datum, compareField func(field *Type, x, y Datum) int) int {
 	x, y := a.GetRecord(), b.GetRecord()
 	for i := range min(len(x.Values), len(y.Values)) {
 		xType, yType := x.Type.Fields[i].Type, y.Type.Fields[i].Type
@@ -95,7 +97,7 @@ func compareRecords(a, b Datum) int {
 		if (xType.Family != yType.Family || xType.Subtype != yType.Subtype) && !x.Values[i].IsNull() && !y.Values[i].IsNull() {
 			return cmp.Or(cmp.Compare(xType.Family, yType.Family), cmp.Compare(xType.OID, yType.OID))
 		}
-		if order := x.Type.Fields[i].Type.CompareNullable(x.Values[i], y.Values[i]); order != 0 {
+		if order := compareField(x.Type.Fields[i].Type, x.Values[i], y.Values[i]); order != 0 {
 			return order
 		}
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sql/types/decimal"
 	"github.com/baltra/baltradb/internal/sql/types/jsonb"
 )
@@ -30,12 +31,23 @@ const (
 // that compare equal encode equally, so a key cannot be decoded. The first byte is never 0x00 or 0xFF.
 // This stored format orders an oidvector as an array, unlike Compare.
 func (t *Type) AppendKey(key []byte, d Datum, order KeyOrder) []byte {
-	return t.appendKey(key, d, order, false)
+	return t.appendKey(key, d, order, keyMode{})
 }
 
-// AppendSortKey is AppendKey in the order of Compare for every type. Indexes must not store its result.
-func (t *Type) AppendSortKey(key []byte, d Datum, order KeyOrder) []byte {
-	return t.appendKey(key, d, order, true)
+// AppendCollatedKey is AppendKey with strings in textOrder, whatever the collation of t. This is a stored format too.
+func (t *Type) AppendCollatedKey(key []byte, d Datum, order KeyOrder, textOrder collation.Order) []byte {
+	return t.appendKey(key, d, order, keyMode{textOrder: textOrder})
+}
+
+// AppendSortKey is AppendKey in the order of GetCollatedComparator for every type. Indexes must not store its result.
+func (t *Type) AppendSortKey(key []byte, d Datum, order KeyOrder, defaultOrder collation.Order) []byte {
+	return t.appendKey(key, d, order, keyMode{isSortKey: true, textOrder: defaultOrder})
+}
+
+// keyMode.textOrder is that of every string, or in a sort key that of the default collation.
+type keyMode struct {
+	isSortKey bool
+	textOrder collation.Order
 }
 
 // HasOrderedKey reports whether AppendKey has the order of Compare for t, which must not be an anonymous record.
@@ -46,14 +58,14 @@ func (t *Type) HasOrderedKey() bool {
 	return !slices.ContainsFunc(t.Fields, func(field Field) bool { return !field.Type.HasOrderedKey() })
 }
 
-func (t *Type) appendKey(key []byte, d Datum, order KeyOrder, isSortKey bool) []byte {
+func (t *Type) appendKey(key []byte, d Datum, order KeyOrder, mode keyMode) []byte {
 	switch {
 	case d.IsNull() && order.NullsFirst:
 		return append(key, keyNullFirst)
 	case d.IsNull():
 		return append(key, keyNullLast)
 	}
-	return complementFrom(t.appendAscendingKey(key, d, isSortKey), len(key), order.Descending)
+	return complementFrom(t.appendAscendingKey(key, d, mode), len(key), order.Descending)
 }
 
 // AppendTextPrefixKey appends the bytes that start the key of every FamilyText value that starts with prefix.
@@ -70,7 +82,7 @@ func complementFrom(key []byte, start int, condition bool) []byte {
 	return key
 }
 
-func (t *Type) appendAscendingKey(key []byte, d Datum, isSortKey bool) []byte {
+func (t *Type) appendAscendingKey(key []byte, d Datum, mode keyMode) []byte {
 	switch d.getKind() {
 	case kindInt:
 		return fields.AppendIntKey(key, d.GetInt())
@@ -86,17 +98,17 @@ func (t *Type) appendAscendingKey(key []byte, d Datum, isSortKey bool) []byte {
 	case kindArray:
 		key = append(key, keyValue)
 		if t.Is(OidVector) {
-			if isSortKey {
+			if mode.isSortKey {
 				key = fields.AppendIntKey(key, int64(len(d.GetArray().Elements)))
 			}
 			// Its lower bound, which is 1 in the result of a constructor, does not affect equality.
 			d = NewVector(d.GetArray().Elements)
 		}
-		return t.appendArrayKey(key, d.GetArray(), isSortKey)
+		return t.appendArrayKey(key, d.GetArray(), mode)
 	case kindRecord:
 		key = append(key, keyValue)
 		for i, field := range d.GetRecord().Type.Fields {
-			key = field.Type.appendKey(key, d.GetRecord().Values[i], KeyOrder{}, isSortKey)
+			key = field.Type.appendKey(key, d.GetRecord().Values[i], KeyOrder{}, mode)
 		}
 		return append(key, keyTerminator)
 	}
@@ -106,21 +118,22 @@ func (t *Type) appendAscendingKey(key []byte, d Datum, isSortKey bool) []byte {
 		return append(key, d.GetText()...)
 	case FamilyNetwork:
 		return appendNetworkKey(key, d.GetNetwork())
-	case FamilyBPChar:
-		return appendTextKey(key, TrimPadding(d.GetText()))
+	case FamilyText, FamilyBPChar, FamilyCIText:
+		if mode.isSortKey {
+			mode.textOrder = t.GetTextOrder(mode.textOrder)
+		}
+		return append(mode.textOrder.AppendKey(key, t.getSignificantText(d)), keyTerminator)
 	case FamilyBytea:
 		return appendBytesKey(key, d.GetText())
 	case FamilyTSVector, FamilyTSQuery:
 		return appendBytesKey(key, t.getTextSearchKey(d))
 	case FamilyRange:
 		return t.appendRangeKey(key, t.GetRange(d))
-	case FamilyCIText:
-		return appendTextKey(key, strings.ToLower(d.GetText()))
 	case FamilyJSONB:
 		if d.GetJSONB().IsEmptyArray() {
 			return append(key, keyTerminator)
 		}
-		return appendJSONBKey(key, d.GetJSONB())
+		return appendJSONBKey(key, d.GetJSONB(), mode.textOrder)
 	}
 	return appendTextKey(key, d.GetText())
 }
@@ -164,9 +177,9 @@ func appendNumericKey(key []byte, value decimal.Decimal) []byte {
 	return complementFrom(append(key, keyTerminator), start, value.Sign() < 0)
 }
 
-func (t *Type) appendArrayKey(key []byte, array *Array, isSortKey bool) []byte {
+func (t *Type) appendArrayKey(key []byte, array *Array, mode keyMode) []byte {
 	for _, element := range array.Elements {
-		key = t.Element.appendKey(key, element, KeyOrder{}, isSortKey)
+		key = t.Element.appendKey(key, element, KeyOrder{}, mode)
 	}
 	key = append(key, keyTerminator, byte(len(array.Dimensions)))
 	for _, dimension := range array.Dimensions {
@@ -178,24 +191,24 @@ func (t *Type) appendArrayKey(key []byte, array *Array, isSortKey bool) []byte {
 	return key
 }
 
-func appendJSONBKey(key []byte, value jsonb.Value) []byte {
+func appendJSONBKey(key []byte, value jsonb.Value, textOrder collation.Order) []byte {
 	key = append(key, 1+byte(value.GetKind()))
 	switch value.GetKind() {
 	case jsonb.KindString:
-		return appendTextKey(key, value.GetText())
+		return append(textOrder.AppendKey(key, value.GetText()), keyTerminator)
 	case jsonb.KindNumber:
 		return appendNumericKey(key, value.GetNumber())
 	case jsonb.KindArray:
 		key = fields.AppendIntKey(key, int64(value.Len()))
 		for i := range value.Len() {
-			key = appendJSONBKey(key, value.GetElement(i))
+			key = appendJSONBKey(key, value.GetElement(i), textOrder)
 		}
 		return key
 	case jsonb.KindObject:
 		key = fields.AppendIntKey(key, int64(value.Len()))
 		for i := range value.Len() {
 			member := value.GetMemberAt(i)
-			key = appendJSONBKey(appendTextKey(key, member.Key), member.Value)
+			key = appendJSONBKey(append(textOrder.AppendKey(key, member.Key), keyTerminator), member.Value, textOrder)
 		}
 		return key
 	}
