@@ -108,6 +108,7 @@ type queryCommand struct {
 	HTTPListen    string          `name:"http-listen" default:"127.0.0.1:5433" placeholder:"ADDR" help:"Address for the Neon endpoints, the admin API and metrics. Default: ${default}."`
 	AdminListen   string          `placeholder:"ADDR" help:"Separate address for the admin API and metrics."`
 	nodeFlags
+	dnsFlags
 	GeneratedPasswordIterations uint16         `placeholder:"N" help:"PBKDF2 iterations for generated passwords. Some drivers reject fewer than the default, 4096."`
 	EventLoop                   eventloop.Mode `default:"auto" enum:"auto,always,never" help:"When to run statements in batches, which saves CPU time and adds 1 to 5 ms: auto (under load, if storage is at least 1 ms away), always or never."`
 	ReadCache                   readcache.Mode `default:"auto" enum:"auto,always,never" help:"Which small databases to copy into memory: auto (those whose reads repay it), always (every one that is read, for tests) or never."`
@@ -115,6 +116,9 @@ type queryCommand struct {
 }
 
 func (c *queryCommand) Run(ctx context.Context) error {
+	if err := c.checkDNSFlags(); err != nil {
+		return err
+	}
 	logger := c.makeLogger()
 	security, err := c.loadSecurity(logger)
 	if err != nil {
@@ -133,6 +137,8 @@ func (c *queryCommand) Run(ctx context.Context) error {
 		AdvertiseAddress:   c.Advertise,
 		PublicSQLAddress:   c.PublicSQLAddr,
 		AffinityPorts:      c.AffinityPorts,
+		PublicIPs:          c.PublicIP,
+		DNS:                querynode.DNSConfig{Address: c.DNSListen, Zone: c.DNSZone, NameServers: c.DNSNameServers},
 		DisableRowBatching: c.DisableRowBatching,
 		HTTPAddress:        c.HTTPListen,
 		AdminAddress:       c.AdminListen,

@@ -50,6 +50,8 @@ const (
 	BacklogLimitVersion Version = 7
 	// CollationVersion adds linguistic collations, catalog.IndexKey.Order and a database's default collation.
 	CollationVersion Version = 7
+	// HealthReportVersion adds the polls of query nodes by name servers.
+	HealthReportVersion Version = 7
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 7
 )

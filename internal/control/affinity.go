@@ -5,7 +5,15 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+
+	"github.com/baltra/baltradb/internal/keys"
+	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/steering"
 )
+
+// listedContactCount covers the directories, which are the first contact addresses.
+const listedContactCount = 3
 
 // ListSlotCellsProcedure returns, for each slot of the node's layout in key order, a number that identifies its cell. The cells of a
 // replica group have consecutive numbers.
@@ -25,20 +33,74 @@ func (c *Client) MapBuckets(ctx context.Context, bucketCount int) (queryNodes []
 	}
 	// The ID of a query node changes with each start.
 	slices.SortFunc(queryNodes, func(a, b Node) int { return cmp.Compare(a.Address, b.Address) })
-	return queryNodes, assignBuckets(slotCells, bucketCount, len(queryNodes)), nil
+	slots := make([]steering.Slot, len(slotCells))
+	for index, cell := range slotCells {
+		slots[index].Cell = cell
+	}
+	return queryNodes, steering.AssignBuckets(make([]steering.Node, len(queryNodes)), slots, bucketCount), nil
 }
 
-// assignBuckets orders the buckets by the cell of their first key, and cuts them into nodeCount equal parts. So there are fewer pairs of
-// a cell and a query node than cells and query nodes together.
-func assignBuckets(slotCells []int, bucketCount, nodeCount int) []int {
-	buckets, nodeIndexes := make([]int, bucketCount), make([]int, bucketCount)
-	for bucket := range buckets {
-		buckets[bucket] = bucket
+// ListSlots returns the layout's slots in key order, or none if the cluster has no layout yet.
+func (c *Client) ListSlots(ctx context.Context) ([]steering.Slot, error) {
+	slotCells, err := callAnyNode(ctx, c, ListSlotCellsProcedure, None{})
+	if err != nil {
+		return nil, err
 	}
-	getCell := func(bucket int) int { return slotCells[bucket*len(slotCells)/bucketCount] }
-	slices.SortStableFunc(buckets, func(a, b int) int { return cmp.Compare(getCell(a), getCell(b)) })
-	for position, bucket := range buckets {
-		nodeIndexes[bucket] = position * nodeCount / bucketCount
+	members, err := callAnyNode(ctx, c, ListMembersProcedure, None{})
+	if err != nil {
+		return nil, err
 	}
-	return nodeIndexes
+	zones := map[kv.NodeID]string{}
+	for _, member := range members {
+		zones[member.NodeID] = member.FailureDomain
+	}
+	return locateSlots(slotCells, func(slot int) string {
+		start := keys.MakeHashBoundary(slot, len(slotCells))
+		for _, route := range c.router.ListRoutes(keys.Span{Start: start, End: keys.MakeSuccessor(start)}) {
+			return zones[route.LeaderNodeID]
+		}
+		return ""
+	}), nil
+}
+
+// locateSlots gives each cell the zone that leads most of its slots, so that one moved leadership changes nothing.
+func locateSlots(slotCells []int, findLeaderZone func(slot int) string) []steering.Slot {
+	slotCounts, cellZones := map[steering.Slot]int{}, map[int]string{}
+	for slot, cell := range slotCells {
+		located := steering.Slot{Cell: cell, Zone: findLeaderZone(slot)}
+		slotCounts[located]++
+		if slotCounts[located] > slotCounts[steering.Slot{Cell: cell, Zone: cellZones[cell]}] {
+			cellZones[cell] = located.Zone
+		}
+	}
+	slots := make([]steering.Slot, len(slotCells))
+	for slot, cell := range slotCells {
+		slots[slot] = steering.Slot{Cell: cell, Zone: cellZones[cell]}
+	}
+	return slots
+}
+
+// ListLiveQueryNodes asks only the directories, which get the announcements. It fails if none answers.
+func (c *Client) ListLiveQueryNodes(ctx context.Context) (nodes []Node, err error) {
+	addresses := c.router.ListContactAddresses()
+	reports, failures := make([]NodeReport, min(len(addresses), listedContactCount)), make([]error, listedContactCount)
+	var group sync.WaitGroup
+	for index := range reports {
+		group.Go(func() {
+			reports[index], failures[index] = GetReportProcedure.CallNode(ctx, c.endpoint, addresses[index], 0, None{})
+		})
+	}
+	group.Wait()
+	if !slices.Contains(failures[:len(reports)], nil) {
+		return nil, errors.Join(failures...)
+	}
+	isListed := map[string]bool{}
+	for _, report := range reports {
+		for _, node := range report.Nodes {
+			if node.Role == RoleQuery && node.IsLive && !isListed[node.Address] {
+				nodes, isListed[node.Address] = append(nodes, node), true
+			}
+		}
+	}
+	return nodes, nil
 }

@@ -4,21 +4,13 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/baltra/baltradb/internal/steering"
 )
 
-func TestQueryNodesGetEqualSharesOfFewCells(t *testing.T) {
-	const cellCount, nodeCount, bucketCount = 32, 40, 1024
-	var slotCells []int
-	for slot := range 512 {
-		slotCells = append(slotCells, slot/4%cellCount) // A cluster that has grown has several runs of slots per cell.
-	}
-	bucketCounts, pairs := map[int]int{}, map[[2]int]bool{}
-	for bucket, nodeIndex := range assignBuckets(slotCells, bucketCount, nodeCount) {
-		bucketCounts[nodeIndex]++
-		pairs[[2]int{nodeIndex, slotCells[bucket/2]}] = true
-	}
-	require.Less(t, len(pairs), cellCount+nodeCount)
-	for nodeIndex := range nodeCount {
-		require.InDelta(t, float64(bucketCount)/nodeCount, bucketCounts[nodeIndex], 1)
-	}
+func TestCellHasZoneOfMostOfItsLeaders(t *testing.T) {
+	leaderZones := []string{"b", "a", "c", "a", "", "c"}
+	slots := locateSlots([]int{0, 0, 1, 0, 1, 1}, func(slot int) string { return leaderZones[slot] })
+	first, second := steering.Slot{Cell: 0, Zone: "a"}, steering.Slot{Cell: 1, Zone: "c"}
+	require.Equal(t, []steering.Slot{first, first, second, first, second, second}, slots)
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"os"
 	"strings"
 	"sync"
@@ -31,6 +32,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sqlhttp"
+	"github.com/baltra/baltradb/internal/steering"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -45,6 +47,9 @@ type Config struct {
 	PublicSQLAddress string
 	// AffinityPorts is admin.Config.AffinityPorts.
 	AffinityPorts admin.PortRange
+	// PublicIPs appear in DNS answers; empty means those of the host of AdvertiseAddress.
+	PublicIPs []netip.Addr
+	DNS       DNSConfig
 	// HTTPAddress serves the Neon endpoints.
 	HTTPAddress string
 	// AdminAddress serves the admin API and metrics; empty means HTTPAddress.
@@ -121,6 +126,7 @@ type node struct {
 	neonHandler  *sqlhttp.Handler
 	health       *healthState
 	tenants      *tenant.Service
+	loads        steering.LoadMeter
 }
 
 func newNode(ctx context.Context, config Config, controlClient *control.Client, clusterStore *backup.ClusterStore, credentials *rpc.Credentials) *node {
@@ -162,6 +168,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 		Logger:             config.Logger,
 		Registerer:         n.registry,
 		Peers:              n.peers,
+		Loads:              &n.loads,
 		NodeAddress:        config.AdvertiseAddress,
 		MemoryLimit:        config.QueryMemoryLimit,
 		DisableRowBatching: config.DisableRowBatching,
@@ -247,6 +254,10 @@ func (n *node) serve(ctx context.Context) error {
 		}
 		servers[httpListener] = server
 	}
+	nameServer, err := n.openNameServer()
+	if err != nil {
+		return err
+	}
 	n.control.AnnounceQueryNode(config.AdvertiseAddress, config.FailureDomain)
 	serveContext, stopServing := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopServing()
@@ -257,6 +268,10 @@ func (n *node) serve(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(serveContext)
 	group.Go(func() error { return n.followRequiredVersion(ctx) })
 	go n.tenants.FollowDefaultBudget(ctx)
+	n.serveHealthReports(ctx)
+	if nameServer != nil {
+		group.Go(func() error { return nameServer.serve(ctx) })
+	}
 	group.Go(func() error { return n.sqlServer.Serve(listener) })
 	var runningServers sync.WaitGroup
 	for httpListener, server := range servers {

@@ -26,6 +26,7 @@ const (
 	MethodRelay
 	MethodSessions
 	MethodForward
+	MethodHealth
 )
 
 // Lane separates traffic that must not queue behind other traffic.

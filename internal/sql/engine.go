@@ -31,6 +31,7 @@ import (
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/sql/compiler"
 	"github.com/baltra/baltradb/internal/sql/parser"
+	"github.com/baltra/baltradb/internal/steering"
 	"github.com/baltra/baltradb/internal/tenant"
 )
 
@@ -54,6 +55,8 @@ type Options struct {
 	NodeAddress string
 	// Peers, if set, reaches the other query nodes.
 	Peers *peer.Network
+	// Loads, if set, learns which databases are heavy.
+	Loads *steering.LoadMeter
 	// MemoryLimit is the query memory of all tenants together, in bytes. One tenant can use a quarter of it. The caches
 	// take up to a third as much again.
 	MemoryLimit int64

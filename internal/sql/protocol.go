@@ -166,7 +166,9 @@ func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions, queryT
 	s.stopStatementTimer()
 	s.engine.metrics.statementDuration.Observe(time.Since(startTime).Seconds())
 	s.executor.ClientPortal = nil
-	s.tenant.usage.record(p.Statement, 1, s.meter.GetTotalCost()-s.repeatedCost-startCost)
+	cost := s.meter.GetTotalCost() - s.repeatedCost - startCost
+	s.tenant.usage.record(p.Statement, 1, cost)
+	s.reportCost(cost)
 	return err
 }
 

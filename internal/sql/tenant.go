@@ -45,11 +45,13 @@ type tenantState struct {
 	nextThrottleLogTime atomic.Int64
 
 	// upgradeMutex guards isUpgraded.
-	upgradeMutex      sync.Mutex
-	isUpgraded        bool
-	quotas            compiler.Quotas
-	hotRows           hotrow.Queues
-	usage             usageTable
+	upgradeMutex sync.Mutex
+	isUpgraded   bool
+	quotas       compiler.Quotas
+	hotRows      hotrow.Queues
+	usage        usageTable
+	// unreportedCost is the admission.Cost that Options.Loads has yet to learn.
+	unreportedCost    atomic.Int64
 	forwardedSettings atomic.Pointer[decodedSettings]
 	// forwardedSessions holds the closed sessions of forwarded statements that have succeeded.
 	forwardedSessions sync.Pool
@@ -166,6 +168,7 @@ func (r *tenantRegistry) acquire(userName, name string, incarnation kv.Version, 
 	r.activateLocked(state)
 	r.sessionCount++
 	state.sessionCount++
+	r.reportSessionCountLocked(state)
 	if isReadOnly {
 		state.readOnlySessionCount++
 	}
@@ -185,6 +188,7 @@ func (r *tenantRegistry) release(state *tenantState, isReadOnly bool) {
 	defer r.mutex.Unlock()
 	r.sessionCount--
 	state.sessionCount--
+	r.reportSessionCountLocked(state)
 	if isReadOnly {
 		state.readOnlySessionCount--
 	}
