@@ -66,6 +66,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Bottlenecks of large clusters](scale.md)
 - [Timeouts of the app mix at high load](fleet-timeouts.md)
 - [Affinity of databases to query nodes, and the round trips of a login](query-node-affinity.md)
+- [Steering connections by health and load](steering.md)
 - [Deployment defaults](deployment.md)
 - [The cluster version, and settings that every node holds](cluster-version.md)
 - [Splits and leadership transfers under load](handovers.md)

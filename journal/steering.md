@@ -1,0 +1,1 @@
+# Steering connections by health and load
