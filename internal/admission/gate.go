@@ -22,13 +22,9 @@ const (
 	admittedPerProcessor = 8
 	// A statement counts once more for each weightCost of its tenant's previous one, up to maxWeight, to keep rounds short.
 	weightCost, maxWeight = Cost(100 * time.Microsecond), 4
-	// A storage request is shed when it has waited for maxQueueTime, or a statement for statementQueueTimeout, and for
-	// minShedRoundCount rounds. The rounds distinguish overload from a pause of the process.
-	maxQueueTime, minShedRoundCount = 50 * time.Millisecond, 16
-	// Nothing is shed in the first minOverloadTime of saturation, which a burst or a garbage collection can cause.
-	minOverloadTime = 300 * time.Millisecond
-	// maxGrowthDelay bounds the wait for more processors. Go adds none until a running garbage collection has ended.
-	maxGrowthDelay = 2 * time.Second
+	// A storage request is shed when it has waited for maxQueueTime, or a statement for statementQueueTimeout, if its tenant has had
+	// waiters for minBacklogTime. That outlasts the backlog after a stall, a garbage collection, and the wait for more processors.
+	maxQueueTime, minBacklogTime = 50 * time.Millisecond, 2 * time.Second
 	// A tenant's service counts minGatedCost for each admission, and up to maxGatedCost once the statement has ended; slots
 	// share out the rest. It stays within maxServiceLag of that of the tenant who was admitted last.
 	minGatedCost, maxGatedCost, maxServiceLag = RequestUnit / 2, Cost(time.Millisecond), Cost(2 * time.Millisecond)
@@ -40,13 +36,10 @@ const (
 	maxTenantsPerSlot = int(maxQueueTime / 2 / TimeSlice)
 )
 
-var hasSaturatedGate, hasUnusedProcessors atomic.Bool
+var hasSaturatedGate atomic.Bool
 
 // TakeSaturationFlag reports whether a gate has stayed closed for maxQueueTime since the last call.
 func TakeSaturationFlag() bool { return hasSaturatedGate.Swap(false) }
-
-// SetUnusedProcessors tells the gates whether the process can raise its GOMAXPROCS in response to TakeSaturationFlag.
-func SetUnusedProcessors(hasUnused bool) { hasUnusedProcessors.Store(hasUnused) }
 
 // gate orders new statements by tenant while the processors are saturated. Otherwise they would wait in Go's run queues
 // and in socket buffers, in order of arrival and without bound. See journal/overload-gate.md.
@@ -71,8 +64,9 @@ type gate struct {
 	round, bypassRound int
 	// closedAt is the time of the first round since the gate closed, or zero.
 	closedAt time.Duration
-	// growableAt is the time of the last round in which the node could have added processors.
-	growableAt time.Duration
+	// activeTime is the sum of the intervals between rounds, the last of which was at roundAt. Each counts up to maxQueueTime, so
+	// that a pause of the process is no overload.
+	activeTime, roundAt time.Duration
 }
 
 // gateState is the gate's part of a Share.
@@ -83,6 +77,8 @@ type gateState struct {
 	// endedCost is the cost of the admitted statements that service does not include yet. gate.mutex guards the rest.
 	endedCost atomic.Int64
 	service   Cost
+	// backloggedAt is gate.activeTime when waiters was last empty.
+	backloggedAt time.Duration
 	// laterWaiters have noDeadline. They take turns with waiters, so that neither kind waits for the other's whole queue.
 	waiters, laterWaiters []gateWaiter
 	isLaterTurn, isListed bool
@@ -132,7 +128,6 @@ type gateWaiter struct {
 	work GatedWork
 	// deadline is the time after which the work may be shed.
 	deadline time.Duration
-	round    int
 }
 
 // QueueIfSaturated is WaitForTurn for a storage node, whose requests must not block. It returns false if the first request
@@ -179,8 +174,10 @@ func (g *gate) addWaiterLocked(state *gateState, work GatedWork, deadline time.D
 	queue := &state.waiters
 	if deadline == noDeadline {
 		queue = &state.laterWaiters
+	} else if len(state.waiters) == 0 {
+		state.backloggedAt = g.activeTime
 	}
-	*queue = append(*queue, gateWaiter{work, deadline, g.round})
+	*queue = append(*queue, gateWaiter{work, deadline})
 	if !state.isListed {
 		g.listLocked(state)
 	}
@@ -240,6 +237,7 @@ func (g *gate) dispatchRound(count int, now time.Duration) (isClosed bool) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.round, g.closedAt = g.round+1, cmp.Or(g.closedAt, now)
+	g.activeTime, g.roundAt = g.activeTime+min(now-g.roundAt, maxQueueTime), now
 	g.addArrivalsLocked()
 	for count > 0 && len(g.waiting) > 0 {
 		state := heap.Pop(&g.waiting).(*gateState)
@@ -254,10 +252,13 @@ func (g *gate) dispatchRound(count int, now time.Duration) (isClosed bool) {
 			g.listLocked(state)
 		}
 	}
-	if isClosed {
-		g.handleSaturationLocked(now)
-	} else {
+	if !isClosed {
 		g.closedAt = 0
+	} else if now-g.closedAt > maxQueueTime {
+		hasSaturatedGate.Store(true)
+	}
+	if isClosed && now-g.closedAt > minBacklogTime {
+		g.shedLocked(now)
 	}
 	g.hasBacklog.Store(len(g.waiting) > 0 && now-g.closedAt > maxQueueTime)
 	g.isClosed.Store(isClosed)
@@ -267,22 +268,9 @@ func (g *gate) dispatchRound(count int, now time.Duration) (isClosed bool) {
 	return isClosed
 }
 
-// handleSaturationLocked asks for more processors, and sheds only once the node has used all of them for minOverloadTime.
-func (g *gate) handleSaturationLocked(now time.Duration) {
-	if now-g.closedAt > maxQueueTime {
-		hasSaturatedGate.Store(true)
-	}
-	if hasUnusedProcessors.Load() && now-g.closedAt < maxGrowthDelay {
-		g.growableAt = now
-	}
-	if now-max(g.closedAt, g.growableAt) > minOverloadTime {
-		g.shedLocked(now)
-	}
-}
-
 func (g *gate) shedLocked(now time.Duration) {
 	for _, state := range g.waiting {
-		for len(state.waiters) > 0 && now > state.waiters[0].deadline && g.round-state.waiters[0].round > minShedRoundCount {
+		for len(state.waiters) > 0 && now > state.waiters[0].deadline && g.activeTime-state.backloggedAt > minBacklogTime {
 			releaseFirst(&state.waiters, true)
 		}
 	}

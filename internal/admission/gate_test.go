@@ -85,40 +85,48 @@ func TestLaggingTenantsBypassGateOncePerRound(t *testing.T) {
 	require.False(t, g.enqueue(new(Share), new(Meter), 0))
 }
 
-func TestGateShedsOnlyAfterTimeAndWork(t *testing.T) {
+func TestPauseOfProcessShedsNothing(t *testing.T) {
+	const roundCount = int(minBacklogTime / maxQueueTime)
 	var g gateTest
 	var heavy, light Share
-	g.addStatements(&heavy, "heavy", minShedRoundCount+3)
-	for range minShedRoundCount {
+	g.addStatements(&heavy, "heavy", roundCount+3)
+	for range roundCount {
 		g.now += time.Hour
-		require.Equal(t, []string{"heavy"}, g.dispatch(1), "a pause of the process sheds nothing")
+		require.Equal(t, []string{"heavy"}, g.dispatch(1))
 	}
+	g.now += time.Hour
 	g.addStatements(&light, "light", 1)
 	require.Equal(t, slices.Concat([]string{"light"}, slices.Repeat([]string{"shed heavy"}, 3)), g.dispatch(1))
 }
 
-func TestGateShedsNothingInShortSaturation(t *testing.T) {
-	g := gateTest{now: time.Hour}
+func TestGateAsksForProcessorsAndShedsOnlyLastingBacklog(t *testing.T) {
+	const startTime, roundTime = time.Hour, 10 * time.Millisecond
+	g := gateTest{now: startTime}
 	g.addStatements(new(Share), "burst", 1000)
-	for range 1000 {
-		g.now += minOverloadTime / 1000
-		require.Equal(t, []string{"burst"}, g.dispatch(1))
+	TakeSaturationFlag()
+	for ; !slices.Contains(g.outcomes, "shed burst"); g.now += roundTime {
+		require.NotEmpty(t, g.dispatch(1))
 	}
+	require.True(t, TakeSaturationFlag())
+	require.InDelta(t, minBacklogTime, g.now-startTime, float64(2*roundTime))
 }
 
-func TestGateAsksForUnusedProcessorsBeforeItSheds(t *testing.T) {
-	t.Cleanup(func() { SetUnusedProcessors(false) })
-	for _, growthDelay := range []time.Duration{time.Second, time.Hour} {
-		const startTime, roundTime = time.Hour, 10 * time.Millisecond
-		g := gateTest{now: startTime}
-		g.addStatements(new(Share), "burst", 1000)
-		TakeSaturationFlag()
-		for ; !slices.Contains(g.outcomes, "shed burst"); g.now += roundTime {
-			SetUnusedProcessors(g.now-startTime < growthDelay)
-			require.NotEmpty(t, g.dispatch(1))
-		}
-		require.True(t, TakeSaturationFlag())
-		require.InDelta(t, min(growthDelay, maxGrowthDelay)+minOverloadTime, g.now-startTime, float64(2*roundTime))
+func TestStallShedsOnlyTenantWithLastingBacklog(t *testing.T) {
+	const roundTime = time.Millisecond
+	g, viral := gateTest{now: time.Hour}, new(Share)
+	for range 2 * minBacklogTime / roundTime {
+		g.now += roundTime
+		g.addStatements(viral, "viral", 2)
+		g.dispatch(1)
+	}
+	require.Contains(t, g.outcomes, "shed viral")
+	for range 500 {
+		g.addStatements(new(Share), "light", 2)
+	}
+	g.now += time.Second
+	for len(g.dispatch(1)) > 0 {
+		require.NotContains(t, g.outcomes, "shed light")
+		g.now += roundTime
 	}
 }
 
@@ -174,7 +182,7 @@ func TestLaterStatementWaitsAtGateAndIsNeverShed(t *testing.T) {
 			results <- meter.WaitForLaterTurn()
 		}()
 		synctest.Wait()
-		scheduler.gate.round += 2 * minShedRoundCount
+		scheduler.gate.activeTime += 2 * minBacklogTime
 		scheduler.gate.shedLocked(clock.System.Now() + time.Hour)
 		synctest.Wait()
 		require.Empty(t, results)

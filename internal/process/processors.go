@@ -124,7 +124,6 @@ func adaptProcessorCount(minimizesProcessors bool) {
 				count = 1
 			}
 			runtime.GOMAXPROCS(count)
-			admission.SetUnusedProcessors(count < limit)
 			previous = current
 		}
 	}()
