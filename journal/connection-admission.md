@@ -102,3 +102,21 @@ another address, on a node with a limit of 1,024. Three of three logins with rou
 | The one with the highest rank in the queue | Not built: a stalled connection has no step, and a lone arrival in a quiet second has the highest rank. |
 | The oldest of the largest group with equal attributes | Not built: a serverless app has many sources, and so no large group. |
 | **The oldest whose attributes are not rarer than the mean of the set** | Kept. None of the three logins fails. |
+
+## After a stall
+
+During a stall every pool grows to its limit. A pause of a primary for 1.3 s caused 11,500 logins on a node of two cores, and 7,500 to 8,100 sockets were closed without an error (inherited).
+An app that connects for each query got a fifth of its peak rate at twice the capacity, and pools of 10 that filled a node refused 54 to 62% of the first queries (inherited).
+
+| Change | Reason |
+| --- | --- |
+| Logins always precede key exchanges, three to one. The class of frequent logins is deleted. | It wasted seven of eight key exchanges of such an app. |
+| The number of open connections with the same name, up to 16, is added to the rank. | After a stall all pools are equally rare, so a database's first connection ranked like another's tenth. A connection without a name counts as 16. |
+| SQL connections that wait for a key exchange can use the room of missing sessions. | They are about to become those sessions. Raising the limit for all was not built: a connection that has started its handshake can hold over 64 KiB and a goroutine. |
+| An eviction ends the connection's waits, and its owner reports `53300`. | It closed the socket under the owner. The socket is still closed after 1 s if the owner has not done that. |
+| A full node replaces an idle session of a larger pool. | A reserve for first connections only moves the limit: enough databases with one idle connection fill it. The longest idle of 256 is chosen, because node-postgres closes its own after 10 s, and throws if the server does. |
+| A login's cost survives the refusal of its first statement. | A pool that reconnects after each `53400` paid nothing. While all statements are refused it is still only delayed: 20 logins a second cost 160 RU, which would keep a smaller budget in debt for ever. |
+
+**Not every refusal can have an SQLSTATE.** It has to follow the key exchange. If that is a share *h* of a connection's cost, answering everything at twice the capacity leaves a goodput of (1 − 2*h*) / (1 − *h*),
+which is zero at the *h* of about a half in the profile above. An `ErrorResponse` in reply to `SSLRequest` would come before the server name is known, so it could not spare the neighbors. A connection that is refused
+before its key exchange therefore gets a TLS alert.

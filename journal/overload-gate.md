@@ -71,3 +71,13 @@ such a read, so the first 2 RU of a statement no longer count. That change was n
 
 In a query node's profile at 12,000, socket calls took 27% and execution 43%. An explicit refusal needs one read and one write. Refusing more slowly was not built: the backlog would move
 into the clients' pools, where it has no bound.
+
+## Refusals below the capacity
+
+On a fleet whose machines were 40% idle, 0.005% of the app mix got `53000`, and 0.28% in the warm-up (inherited). The messages were not recorded, so the cause is from reading the code and from a reproduction.
+
+The gate opens only after a round without any waiter. At a steady load, or beside one viral database, it can stay closed for long without a backlog, and 300 ms of that counted as overload.
+From then on, a storage node shed every request that had waited for 50 ms and 16 rounds. A machine that loses its processors for a moment has such a backlog in its sockets, and the fleet's storage threads waited for a core as long as they ran.
+
+A statement is now shed only if **its own database** has had waiters for 2 s without a break. A round counts at most 50 ms toward that, so a pause of the process is no overload. This replaces the count of rounds, the 300 ms, and the separate
+wait for more processors. A longer limit for the whole node would not do, because one viral database keeps a backlog for as long as it likes. The cost is that a real overload builds up 2 s of queue before its first refusal.

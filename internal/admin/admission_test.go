@@ -1,10 +1,12 @@
 package admin
 
 import (
+	"bufio"
 	"io"
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"testing"
 	"time"
 
@@ -47,8 +49,16 @@ func TestOnlyATokenExemptsAConnectionFromEviction(t *testing.T) {
 		}
 		stalled := send("POST /v1/x HTTP/1.1\r\nHost: localhost\r\nAuthorization: Bearer " + token + "\r\nContent-Length: 1\r\n\r\n")
 		send("GET /v1/x HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		if isEvicted {
+			// The connection can still get its refusal, and ends although its body is incomplete.
+			_, err := io.ReadAll(stalled)
+			require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+			continue
+		}
 		_, _ = io.WriteString(stalled, "x")
-		_, err := stalled.Read(make([]byte, 1))
-		require.Equal(t, isEvicted, err != nil, "error of the read with token %s: %v", token, err)
+		response, err := http.ReadResponse(bufio.NewReader(stalled), nil)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.False(t, response.Close)
 	}
 }

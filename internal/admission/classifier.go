@@ -178,6 +178,12 @@ func (m *Meter) RecordWrite() {
 	}
 }
 
+// ChargeOwedCost is Charge for a stopped meter. No later refusal discards the cost so far.
+func (m *Meter) ChargeOwedCost(cost Cost) {
+	m.Charge(cost)
+	m.owedCost = m.totalCost
+}
+
 // DiscardRefusedCost makes a refusal free. It keeps the unreported cost of all statements that have run.
 func (m *Meter) DiscardRefusedCost() {
 	if !m.statement.hasRun {

@@ -23,6 +23,14 @@ func runClassified(classifier *Classifier, text string, requestUnits Cost) bool 
 	return true
 }
 
+func TestRefusalKeepsCostOfLogin(t *testing.T) {
+	meter := NewUnlimitedMeter()
+	meter.ChargeOwedCost(ConnectionCost)
+	meter.Charge(RequestUnit)
+	meter.DiscardRefusedCost()
+	require.Equal(t, ConnectionCost, meter.TakeUnreportedCost())
+}
+
 func TestOutliersAreCheapOnlyAmongCheapStatements(t *testing.T) {
 	var classifier Classifier
 	for range 20 {

@@ -34,11 +34,14 @@ func (c *Controller) ConfigureHTTPServer(server *http.Server) {
 		case http.StateIdle:
 			ticket.paceUnauthenticatedRequest()
 			ticket.MarkIdle()
-		case http.StateHijacked: // The handler releases the ticket.
+			if ticket.GetRefusal() != nil {
+				_ = ticket.socket.Close()
+			}
+		case http.StateHijacked: // The handler closes the ticket.
 			tickets.Delete(transport)
 		case http.StateClosed:
 			tickets.Delete(transport)
-			ticket.Release()
+			ticket.Close()
 		}
 	}
 }

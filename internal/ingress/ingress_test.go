@@ -43,7 +43,7 @@ func startQueueTest(t *testing.T, maxSessionlessCount int) *queueTest {
 	q.controller = NewController(Config{Processors: q, MaxSessionlessCount: maxSessionlessCount})
 	t.Cleanup(func() { close(q.yields) })
 	ticket, _ := q.register()
-	defer ticket.Release()
+	defer ticket.Close()
 	require.NoError(t, ticket.WaitForLogin(q.ctx, "first"))
 	return q
 }
@@ -102,17 +102,78 @@ func TestAnyAttributeSeparatesNeighborFromStorm(t *testing.T) {
 	}
 }
 
-func TestFrequentLoginsFollowKeyExchangesWithoutStarving(t *testing.T) {
+func TestLoginsPrecedeKeyExchangesWithoutStarvingThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := startQueueTest(t, 1000)
-		q.addSteps("wrong password", len(preferredClasses), arrival{classLogin, "10.0.0.1", 5432, "shop"})
-		q.endYields(yieldCount * len(preferredClasses))
+		q.addSteps("wrong password", 2*len(preferredClasses), arrival{classLogin, "10.0.0.1", 5432, "shop"})
+		q.endYields(yieldCount * 2 * len(preferredClasses))
 		q.addSteps("owner", 1, arrival{classLogin, "10.0.0.2", 5432, "shop"})
 		q.addSteps("neighbor", 1, arrival{classLogin, "10.0.0.1", 5432, "blog"})
 		q.addSteps("wrong password", 100, arrival{classLogin, "10.0.0.1", 5432, "shop"})
 		q.addSteps("unknown", 100, arrival{classKeyExchange, "10.0.0.1", 5432, ""})
-		expected := slices.Concat([]string{"neighbor"}, slices.Repeat([]string{"unknown"}, len(preferredClasses)-2), []string{"owner"})
-		require.Equal(t, expected, q.endYields(yieldCount*len(preferredClasses)))
+		require.Equal(t, []string{"neighbor", "unknown", "owner", "wrong password"}, q.endYields(yieldCount*len(preferredClasses)))
+	})
+}
+
+func TestFirstConnectionPrecedesGrowingPools(t *testing.T) {
+	for _, class := range []stepClass{classKeyExchange, classLogin} {
+		synctest.Test(t, func(t *testing.T) {
+			const poolCount = 100
+			q := startQueueTest(t, 1000)
+			growPools := func() {
+				for index := range poolCount {
+					q.addSteps("pool", 1, arrival{class, "10.0.0.1", 5432, fmt.Sprint("pool", index)})
+				}
+			}
+			growPools()
+			q.endYields(yieldCount * poolCount)
+			q.addSteps("first", 1, arrival{class, "10.0.0.1", 5432, "idle"})
+			growPools()
+			require.Equal(t, []string{"first"}, q.endYields(yieldCount))
+		})
+	}
+}
+
+func TestClosedConnectionsAreNotCounted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := startQueueTest(t, 1000)
+		ticket, _ := q.register()
+		ticket.QueueKeyExchange("shop.example", func(error) {})
+		q.endYields(yieldCount)
+		for _, name := range []string{"shop", "blog"} {
+			ticket.QueueLogin(name, func(error) {})
+			q.endYields(yieldCount)
+		}
+		require.Len(t, q.controller.connectionCounts, 2)
+		ticket.Close()
+		require.Empty(t, q.controller.connectionCounts)
+	})
+}
+
+func TestKeyExchangesWaitInRoomOfMissingSessions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const maxSessionlessCount = 10
+		q, spareSessionCount, refusalCount := startQueueTest(t, maxSessionlessCount), 90, 0
+		q.controller.config.GetSpareSessionCount = func() int { return spareSessionCount }
+		started, _ := q.register()
+		queueKeyExchanges := func(count int) {
+			for range count {
+				ticket, _ := q.register()
+				ticket.QueueKeyExchange("shop.example", func(err error) {
+					if err != nil {
+						refusalCount++
+					}
+				})
+			}
+		}
+		queueKeyExchanges(maxSessionlessCount + spareSessionCount - 1)
+		require.Zero(t, refusalCount)
+		queueKeyExchanges(5)
+		require.Equal(t, 5, refusalCount)
+		spareSessionCount = 0
+		queueKeyExchanges(100)
+		require.Equal(t, maxSessionlessCount-1, q.controller.queue.getLength())
+		require.NoError(t, started.GetRefusal())
 	})
 }
 
@@ -143,6 +204,7 @@ func TestNewConnectionEvictsOldestUnauthenticatedOne(t *testing.T) {
 		_, oldest := q.register()
 		_, newer := q.register()
 		q.register()
+		time.Sleep(2 * refusalTimeout)
 		require.ErrorIs(t, oldest.SetDeadline(time.Time{}), io.ErrClosedPipe)
 		require.NoError(t, newer.SetDeadline(time.Time{}))
 		require.NoError(t, authenticated.SetDeadline(time.Time{}))
@@ -160,6 +222,7 @@ func TestStormDoesNotEvictSlowNeighbors(t *testing.T) {
 				ticket.setAttribute(attributeIndex, value)
 				clients = append(clients, client)
 			}
+			time.Sleep(2 * refusalTimeout)
 			expected := slices.Concat(clients[:poolSize], clients[len(clients)-maxSessionlessCount+poolSize:])
 			openClients := slices.DeleteFunc(clients, func(client net.Conn) bool { return client.SetDeadline(time.Time{}) != nil })
 			require.True(t, slices.Equal(expected, openClients), "attribute %d", attributeIndex)

@@ -11,19 +11,16 @@ import (
 	"github.com/baltra/baltradb/internal/rawio"
 )
 
-// stepClass orders the waiting steps. The logins of a database that connects very often follow the key exchanges, because only
-// a key exchange reveals that a connection belongs to another database.
+// stepClass orders the waiting steps. Logins go first, because their key exchanges would otherwise be wasted.
 type stepClass uint8
 
 const (
 	classLogin stepClass = iota
 	classKeyExchange
-	classFrequentLogin
+	classCount
 )
 
 const (
-	// frequentLoginShare is the share of the recent logins from which those of a database are in classFrequentLogin.
-	frequentLoginShare = 0.125
 	// ranksPerShare rounds shares, so that clients with similar rates have the same rank.
 	ranksPerShare = 16
 	// A round yields yieldCount times before it admits steps. An admitted step runs ahead of the goroutines that the last yield has
@@ -32,9 +29,7 @@ const (
 )
 
 // preferredClasses lists the first class that consecutive admissions consider, so that no class starves.
-var preferredClasses = [...]stepClass{
-	classLogin, classKeyExchange, classLogin, classLogin, classLogin, classKeyExchange, classLogin, classFrequentLogin,
-}
+var preferredClasses = [...]stepClass{classLogin, classKeyExchange, classLogin, classLogin}
 
 // Processors is the node's admission.Scheduler.
 type Processors interface {
@@ -48,7 +43,8 @@ type Processors interface {
 // step is a key exchange or a login that waits.
 type step struct {
 	class stepClass
-	// rank grows with the shares of the connection's attributes in the recent arrivals.
+	// rank is the number of other connections with the step's name, up to ranksPerShare, plus the shares of the connection's
+	// attributes in the recent arrivals.
 	rank int
 	// The newest step of a rank goes first, because the client of an old one is about to time out.
 	sequenceNumber uint64
@@ -111,9 +107,6 @@ func (q *stepQueue) enqueue(added *step, values attributes) bool {
 	}
 	for _, share := range shares {
 		added.rank += int(share*ranksPerShare + 0.5)
-	}
-	if added.class == classLogin && shares[attributeName] >= frequentLoginShare {
-		added.class = classFrequentLogin
 	}
 	q.arrivalCount++
 	added.sequenceNumber = q.arrivalCount

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/pgwire"
@@ -21,7 +22,7 @@ func TestNodeLimitReservesConnectionsForSmallPools(t *testing.T) {
 	node := sqltest.StartNodeWithOptions(t, storagetest.NewCluster(t), sql.Options{MaxNodeConnectionCount: 20}, pgwire.Options{})
 	largeURL, smallURL := node.CreateDatabase("large"), node.CreateDatabase("small")
 	for range 18 {
-		sqltest.Connect(t, largeURL)
+		sqltest.Connect(t, largeURL).Run("BEGIN")
 	}
 	require.Equal(t, "53300", getLoginError(t, largeURL).Code)
 	sqltest.Connect(t, smallURL)
@@ -32,6 +33,49 @@ func TestNodeLimitReservesConnectionsForSmallPools(t *testing.T) {
 		connection, err := pgconn.Connect(t.Context(), smallURL)
 		return err == nil && connection.Close(t.Context()) == nil
 	}, time.Minute, time.Millisecond)
+}
+
+func TestIdlePoolDoesNotLockOutIdleDatabase(t *testing.T) {
+	node := sqltest.StartNodeWithOptions(t, storagetest.NewCluster(t), sql.Options{MaxNodeConnectionCount: 4}, pgwire.Options{})
+	poolURL, idleURL := node.CreateDatabase("pool"), node.CreateDatabase("idle")
+	var pool []*sqltest.Connection
+	for _, text := range []string{"BEGIN", "SELECT pg_advisory_lock(1)", "SELECT 1", "BEGIN"} {
+		pool = append(pool, sqltest.Connect(t, poolURL))
+		require.NoError(t, pool[len(pool)-1].Exec(t.Context(), text).Close())
+	}
+	// A session is published as idle only after its reply.
+	require.Eventually(t, func() bool {
+		connection, err := pgconn.Connect(t.Context(), idleURL)
+		return err == nil && connection.Exec(t.Context(), "SELECT 1").Close() == nil && connection.Close(t.Context()) == nil
+	}, time.Minute, time.Millisecond)
+	_, err := pool[2].ReceiveMessage(t.Context())
+	require.ErrorContains(t, err, "57P05")
+	for _, index := range []int{0, 1, 3} {
+		require.NoError(t, pool[index].Exec(t.Context(), "SELECT 1").Close())
+	}
+}
+
+func TestEvictedLoginGetsTooManyConnections(t *testing.T) {
+	const maxUnauthenticatedCount = 1024
+	node := sqltest.StartNodeWithOptions(t, storagetest.NewCluster(t), sql.Options{MaxNodeConnectionCount: 20}, pgwire.Options{})
+	config, err := pgconn.ParseConfig(node.CreateDatabase("shop"))
+	require.NoError(t, err)
+	_, address := pgconn.NetworkAddress(config.Host, config.Port)
+	var clients []*pgproto3.Frontend
+	for range maxUnauthenticatedCount + 1 {
+		socket, err := net.Dial("tcp", address)
+		require.NoError(t, err)
+		defer socket.Close()
+		client := pgproto3.NewFrontend(socket, socket)
+		client.Send(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: map[string]string{"user": "shop"}})
+		require.NoError(t, client.Flush())
+		_, err = client.Receive()
+		require.NoError(t, err)
+		clients = append(clients, client)
+	}
+	reply, err := clients[0].Receive()
+	require.NoError(t, err)
+	require.Equal(t, "53300", reply.(*pgproto3.ErrorResponse).Code)
 }
 
 func TestProxyHeaderPrecedesStartup(t *testing.T) {

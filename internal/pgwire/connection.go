@@ -22,6 +22,9 @@ import (
 // client has read the error.
 const lingerTimeout = time.Second
 
+// evictedLingerTimeout is short, because no limit counts an evicted connection.
+const evictedLingerTimeout = 20 * time.Millisecond
+
 var (
 	errShutdown        = newFatalError(sqlstate.AdminShutdown, "terminating connection due to administrator command")
 	errIdleTransaction = newFatalError(sqlstate.IdleInTransactionSessionTimeout, "terminating connection due to idle-in-transaction timeout")
@@ -51,6 +54,8 @@ type connection struct {
 	// certificateHash is nil unless the transport supports channel binding.
 	certificateHash []byte
 	isTunnel        bool
+	// isAwaitingTLS is set while the client expects a TLS record, and the handshake has not started.
+	isAwaitingTLS bool
 	// hasRemoteProxySource is set if the PROXY header names a client address that is not loopback.
 	hasRemoteProxySource bool
 	input                inputBuffer
@@ -83,6 +88,9 @@ func (c *connection) closeWithCause(err error) {
 		c.input.release()
 		c.session.Close()
 	}
+	if refusal := c.ticket.GetRefusal(); refusal != nil && !c.isHandedOver {
+		err = refusal
+	}
 	if sqlError, ok := errors.AsType[*sqlstate.Error](err); ok && !c.hasFailedSend {
 		c.reportFatalError(output, sqlError)
 	}
@@ -108,10 +116,19 @@ func (c *connection) reportFatalError(output []byte, cause *sqlstate.Error) {
 	fatal := *cause
 	fatal.Severity = sql.SeverityFatal
 	_ = c.transport.SetDeadline(time.Now().Add(lingerTimeout))
-	if _, err := c.transport.Write(appendError(output, 'E', &fatal)); err != nil {
+	output = appendError(output, 'E', &fatal)
+	if c.isAwaitingTLS {
+		output = tlsRefusal
+	}
+	if _, err := c.transport.Write(output); err != nil {
 		return
 	}
-	if c.tcp != nil && c.tcp.CloseWrite() == nil {
+	switch {
+	case c.tcp == nil || c.tcp.CloseWrite() != nil:
+	case c.ticket.GetRefusal() != nil:
+		_ = c.socket.SetReadDeadline(time.Now().Add(evictedLingerTimeout))
+		_, _ = io.CopyN(io.Discard, c.socket, maxStartupMessageSize)
+	default:
 		// A client reads the error only after it has sent the rest of its message.
 		paceInput := c.server.options.Engine.NewInputPacer()
 		_, _ = io.CopyN(io.Discard, admission.NewPacedReader(c.socket, func(size int) {

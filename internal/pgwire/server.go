@@ -111,7 +111,7 @@ func (s *Server) startConnection(c *connection) {
 }
 
 func (s *Server) removeConnection(c *connection) {
-	c.ticket.Release()
+	c.ticket.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delete(s.connections, c)

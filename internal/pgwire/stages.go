@@ -49,6 +49,7 @@ func (c *connection) makeResumeFunc(body func(*eventloop.Task)) func(error) {
 }
 
 func (c *connection) queueKeyExchange() error {
+	c.isAwaitingTLS = true
 	serverName, err := c.readServerName()
 	if err != nil {
 		return err

@@ -78,6 +78,7 @@ func (c *connection) handleStartupMessage(version uint32, fields fieldReader) er
 func (c *connection) startSession(parameters startupParameters) error {
 	ctx, cancel := context.WithDeadlineCause(context.Background(), c.startupDeadline, sql.ErrLoginTimeout)
 	defer cancel()
+	c.ticket.CancelOnEviction(cancel)
 	login, response, err := c.startLogin(ctx, parameters)
 	if err != nil {
 		return err
@@ -253,6 +254,10 @@ func (c *connection) openSession(login *sql.Login, settings [][2]string, output 
 		return sqlstate.Convert(err)
 	}
 	c.ticket.Release()
+	if err := c.ticket.GetRefusal(); err != nil {
+		session.Close()
+		return err
+	}
 	c.session, c.input.account = session, session.GetMemoryAccount()
 	c.input.paceInput = session.PaceInput
 	if tunnel, isTunnel := c.socket.(Tunnel); isTunnel {

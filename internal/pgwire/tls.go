@@ -21,6 +21,9 @@ const (
 	applicationProtocol = "postgresql"
 )
 
+// tlsRefusal is the fatal alert internal_error (RFC 8446, section 6). An SQLSTATE would need the key exchange for which the node has no time.
+var tlsRefusal = []byte{0x15, 3, 3, 0, 2, 2, 80}
+
 // tlsEndpoint is one certificate with the configuration that serves it. The key of session tickets depends on the
 // certificate, so a resumed session has seen the same certificate as a new one.
 type tlsEndpoint struct {
@@ -115,7 +118,7 @@ func (c *connection) startTLS() error {
 		return err
 	}
 	transport := tls.Server(&rawio.PrefixedConn{Conn: c.socket, Prefix: c.input.data[c.input.start:c.input.end]}, endpoint.config)
-	c.transport, c.certificateHash, c.input = transport, endpoint.certificateHash, inputBuffer{}
+	c.transport, c.certificateHash, c.input, c.isAwaitingTLS = transport, endpoint.certificateHash, inputBuffer{}, false
 	if err := transport.Handshake(); err != nil {
 		return err
 	} else if c.startupPacketCount == 0 && transport.ConnectionState().NegotiatedProtocol != applicationProtocol {

@@ -106,6 +106,7 @@ func NewEngine(options Options) *Engine {
 	if err != nil {
 		options.Logger.Error("statements cannot be interrupted", "error", err)
 	}
+	tenants := newTenantRegistry(options, memory, metrics)
 	engine := &Engine{
 		options: options, scheduler: scheduler, metrics: metrics, throttledLoginPacer: tenant.NewRefusalPacer(throttledLoginRate),
 		watchdog: admission.NewWatchdog(admission.WatchdogConfig{
@@ -114,13 +115,14 @@ func NewEngine(options Options) *Engine {
 		}),
 		ingress: ingress.NewController(ingress.Config{
 			Processors: scheduler, MaxSessionlessCount: getMaxSessionlessCount(options.MaxNodeConnectionCount), Registerer: options.Registerer,
-			TrustedProxies: options.TrustedProxies,
+			TrustedProxies: options.TrustedProxies, GetSpareSessionCount: tenants.getSpareSessionCount,
 		}),
-		tenants:        newTenantRegistry(options, memory, metrics),
+		tenants:        tenants,
 		compilerCaches: compiler.NewCaches(options.getCacheSize()/2, metrics.parseCount, metrics.planCount),
 	}
 	memory.SetReclaimer((&memoryReclaimer{engine: engine, node: memory}).startReclaiming)
 	engine.tenants.newBatchMeter, engine.tenants.evictPlans = engine.newBatchMeter, engine.compilerCaches.EvictPlans
+	engine.tenants.evictSession = engine.sessions.evictIdleSession
 	if options.Peers != nil {
 		options.Peers.Handle(rpc.MethodForward, engine.handleForwardedStatement)
 		options.Peers.Handle(rpc.MethodSessions, engine.handleSessionRequest)

@@ -121,11 +121,12 @@ func (l *Login) installCatalog(schemas *schema.Cache) (*schema.Snapshot, error) 
 
 // delayThrottledLogin slows down a database that is over its budget and keeps connecting, as pools do after each refusal. The login
 // still succeeds, so that its statement gets SQLSTATE 53400 with the retry delay.
-func (s *Session) delayThrottledLogin() {
-	if sqlstate.HasCode(s.admitWork(admission.StageNew), sqlstate.ConfigurationLimitExceeded) {
+func (s *Session) delayThrottledLogin() (isThrottled bool) {
+	if isThrottled = sqlstate.HasCode(s.admitWork(admission.StageNew), sqlstate.ConfigurationLimitExceeded); isThrottled {
 		s.meter.Stop()
 		s.engine.throttledLoginPacer.DelayRefusal(context.Background(), s.tenant.Name)
 	}
+	return isThrottled
 }
 
 func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot, error) {
@@ -148,9 +149,7 @@ func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot,
 	if err == nil {
 		err = s.reserveLoginSettings(initial)
 	}
-	if err == nil && !options.IsSingleRequest {
-		s.delayThrottledLogin()
-	}
+	isThrottled := err == nil && !options.IsSingleRequest && s.delayThrottledLogin()
 	s.meter.Stop()
 	if err != nil {
 		l.engine.sessions.remove(s)
@@ -162,10 +161,14 @@ func (l *Login) openSession(options SessionOptions) (*Session, *schema.Snapshot,
 		s.runner.Session.SetSessionRole(role.OID)
 	}
 	l.engine.metrics.sessionCount.Inc()
-	if options.IsSingleRequest {
+	switch {
+	case options.IsSingleRequest:
 		s.meter.Charge(admission.RequestUnit)
-	} else {
+	case isThrottled:
+		// A refusal discards this. Otherwise reconnections alone could keep a small budget in debt.
 		s.meter.Charge(admission.ConnectionCost)
+	default:
+		s.meter.ChargeOwedCost(admission.ConnectionCost)
 	}
 	s.activity.session.StartTime, s.activity.session.RoleOID = time.Now(), s.runner.Session.GetSessionRole()
 	s.Suspend()

@@ -67,12 +67,14 @@ type tenantRegistry struct {
 	// newBatchMeter returns the meter of a batch of updates of a hot row.
 	newBatchMeter func(*tenantState) *admission.Meter
 	evictPlans    func(*compiler.Quotas)
+	// evictSession is sessionRegistry.evictIdleSession.
+	evictSession func(sessionCount int) bool
 
 	mutex  sync.Mutex
 	active map[string]*tenantState
 	idle   *otter.Cache[string, *tenantState]
-	// sessionCount is the sum over all tenants.
-	sessionCount int
+	// sessionCount is the sum over all tenants. It changes under mutex.
+	sessionCount atomic.Int64
 }
 
 func newTenantRegistry(options Options, memory *admission.MemoryAccount, metrics *metrics) *tenantRegistry {
@@ -166,7 +168,7 @@ func (r *tenantRegistry) acquire(userName, name string, incarnation kv.Version, 
 		return nil, err
 	}
 	r.activateLocked(state)
-	r.sessionCount++
+	r.sessionCount.Add(1)
 	state.sessionCount++
 	r.reportSessionCountLocked(state)
 	if isReadOnly {
@@ -186,7 +188,7 @@ func (r *tenantRegistry) activateLocked(state *tenantState) {
 func (r *tenantRegistry) release(state *tenantState, isReadOnly bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.sessionCount--
+	r.sessionCount.Add(-1)
 	state.sessionCount--
 	r.reportSessionCountLocked(state)
 	if isReadOnly {

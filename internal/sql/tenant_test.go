@@ -34,6 +34,15 @@ func TestIdleTenantKeepsCatalogFromItsSecondVisit(t *testing.T) {
 	require.NotNil(t, visit("rare"))
 }
 
+func TestOnlyFirstSessionEvictsRecentlyUsedOne(t *testing.T) {
+	require.True(t, canEvictSession(0, 2, 0))
+	require.False(t, canEvictSession(0, 1, minIdleTime))
+	require.True(t, canEvictSession(0, 1, longIdleTime))
+	require.False(t, canEvictSession(1, 10, 0))
+	require.True(t, canEvictSession(1, 3, minIdleTime))
+	require.False(t, canEvictSession(1, 2, longIdleTime), "two databases would replace each other's sessions")
+}
+
 func TestUsageTableKeepsExpensiveStatement(t *testing.T) {
 	var usage usageTable
 	expensive := &compiler.Statement{Hash: 1, Summary: "expensive"}

@@ -139,7 +139,7 @@ func (c *connection) finish(unread []byte) {
 	c.task.Detach()
 	defer c.handler.connections.Done()
 	c.stopDraining()
-	ingress.GetTicket(c.ctx).Release()
+	ingress.GetTicket(c.ctx).Close()
 	listener := singleListener{connection: rawio.AddPrefix(c.transport, unread), address: c.socket.LocalAddr()}
 	if len(unread) > 0 && c.socket.RemoveReader() == nil {
 		// It fails after the one connection, or before it if the server has stopped.

@@ -113,7 +113,9 @@ func (h *Handler) answerQuery(x *exchange) (hasSucceeded bool) {
 	if err == nil {
 		return true
 	}
-	if sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) || sqlstate.HasCode(err, sqlstate.TooManyConnections) {
+	if refusal := ingress.GetTicket(x.ctx).GetRefusal(); refusal != nil {
+		err = refusal
+	} else if sqlstate.HasCode(err, sqlstate.ConfigurationLimitExceeded) || sqlstate.HasCode(err, sqlstate.TooManyConnections) {
 		x.detachTask()
 		h.refusalPacer.DelayRefusal(x.ctx, client.databaseName)
 	}
@@ -139,6 +141,9 @@ func (x *exchange) runSession(login *sql.Login, parameters [][2]string) error {
 	defer x.transfer.finish()
 	ticket := ingress.GetTicket(x.ctx)
 	ticket.Release()
+	if err := ticket.GetRefusal(); err != nil {
+		return err
+	}
 	if x.connection == nil {
 		defer context.AfterFunc(x.ctx, func() { session.Interrupt(sql.ErrDisconnected) })()
 	}

@@ -2,6 +2,7 @@ package sqlhttp
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"net/url"
 	"strings"
@@ -52,6 +53,12 @@ type loginKey = [sha256.Size]byte
 func (h *Handler) logIn(x *exchange, client credentials) (*sql.Login, error) {
 	ctx, ticket := x.ctx, ingress.GetTicket(x.ctx)
 	x.detachTask()
+	if x.connection == nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithCancel(ctx)
+		defer cancel()
+		ticket.CancelOnEviction(cancel)
+	}
 	// Known credentials on a reused connection are a statement, which the overload gate schedules.
 	_, isKnown := h.knownLogins.GetIfPresent(client.key)
 	if !isKnown || !ticket.HasLogin() {
