@@ -23,5 +23,7 @@ less than a slice per grant and always have a waiter, so they fell behind `virtu
 - `virtualTime` follows the least-served waiter, so it cannot outrun a backlog. While a slot is free it follows the clock, so that service from a quiet period does not count later.
 - An arriving tenant may lag by 25 ms, which is one second of the default base rate. It regains that lead at the rate of an equal share, however many tenants there are.
 - A tenant that has waited twice as long as it would with an equal share goes first. That guarantees it half an equal share, and never gives it more than a whole one.
+- That turn lasts a whole slice, in however many grants. At first it was one grant, and a task that gives up its slot after 20 µs for each read from the disk got a twentieth of an equal share.
+  In virtual time, 3,000 such grants among 160 short-lived tenants took 191 s of one slot, against 9.6 s at an equal share, and now take 19 s. Statements of a fleet's setup had timed out after two minutes among 160 loaders; that this was their cause is not shown.
 
 When many tenants become busy at once, each has the same lead, so a light tenant gets only an equal share until they have used as much as it needs.

@@ -58,6 +58,8 @@ type Scheduler struct {
 type Share struct {
 	// lastSlotTime is how long the tenant has last kept a slot, up to maxSlotTime. It predicts the next time.
 	service, lastSlotTime time.Duration
+	// overdueTime is what remains of the slice that an overdue tenant was given, which may take several grants.
+	overdueTime time.Duration
 	// queuedAt is Scheduler.servedTime when the tenant has entered Scheduler.waiting.
 	queuedAt time.Duration
 	waiters  []func()
@@ -186,7 +188,7 @@ func (s *Scheduler) transferSlot(share *Share, elapsed time.Duration, regrant fu
 	s.resize()
 	s.mutex.Lock()
 	share.service, share.lastSlotTime = share.service+elapsed, min(elapsed, maxSlotTime)
-	s.servedTime += elapsed
+	s.servedTime, share.overdueTime = s.servedTime+elapsed, max(0, share.overdueTime-elapsed)
 	if len(s.waiting) > 0 {
 		hasSlotQueue.Store(true)
 	}
@@ -263,7 +265,10 @@ func (s *Scheduler) selectWaiterLocked() int {
 	for index, candidate := range s.waiting {
 		switch {
 		case s.hasLoan && candidate.slotCount > 0:
+		case candidate.overdueTime > 0:
+			return index
 		case overdueSliceCount > 0 && int((s.servedTime-candidate.queuedAt)/max(candidate.lastSlotTime, TimeSlice)) >= overdueSliceCount:
+			candidate.overdueTime = TimeSlice
 			return index
 		case leastServedIndex < 0 || candidate.service < s.waiting[leastServedIndex].service:
 			leastServedIndex = index

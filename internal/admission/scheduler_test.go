@@ -96,3 +96,22 @@ func TestHeavyTenantGetsEqualShare(t *testing.T) {
 	model.advanceTime(time.Second)
 	require.InEpsilon(t, 10*workTime, model.measureLatency(new(Share), workTime), 0.05)
 }
+
+func TestStreamOfNewTenantsLeavesShortGrantsHalfOfEqualShare(t *testing.T) {
+	// A task gives up its slot at each read from the disk.
+	const tenantCount, grantCount, grantTime = 160, 3000, 20 * time.Microsecond
+	model, long := newSlotModel(), new(Share)
+	model.measureLatency(long, time.Second)
+	var startNewTenant func()
+	startNewTenant = func() { model.startWork(new(Share), 2, TimeSlice, startNewTenant) }
+	for range tenantCount - 1 {
+		startNewTenant()
+	}
+	isFinished := false
+	model.startWork(long, grantCount, grantTime, func() { isFinished = true })
+	start := model.source.now
+	for !isFinished {
+		model.runSlice()
+	}
+	require.Less(t, model.source.now-start, grantCount*grantTime*tenantCount*overdueFactor*11/10)
+}
