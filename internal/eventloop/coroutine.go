@@ -13,6 +13,7 @@ type yieldReason uint8
 const (
 	yieldPark yieldReason = iota
 	yieldBatchEnd
+	yieldRound
 	yieldWrite
 	// yieldReturn means that the task's body has returned, so the coroutine is free.
 	yieldReturn

@@ -31,7 +31,15 @@ func (e *Event) Set() {
 
 // Wait clears the flag once it is set. It returns false if ctx is done first.
 func (e *Event) Wait(ctx context.Context) bool {
-	return e.isSet.Swap(false) || e.waitAsTask(ctx, findAttachedTask())
+	if e.isSet.Swap(false) {
+		return true
+	}
+	t := findAttachedTask()
+	isSet := e.waitAsTask(ctx, t)
+	if t != nil {
+		t.replyTime = t.resumeTime
+	}
+	return isSet
 }
 
 // waitAsTask is Wait for the caller's task t, which may be nil or detached.

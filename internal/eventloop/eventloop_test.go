@@ -93,6 +93,7 @@ func TestNoWakeUpIsLostInAnyKindOfWait(t *testing.T) {
 	actions := []func(*eventloop.Task){
 		func(*eventloop.Task) {},
 		waitForFlush,
+		func(task *eventloop.Task) { eventloop.ProcessRounds.WaitForRound(); waitForFlush(task) },
 		func(task *eventloop.Task) { task.Detach(); waitForFlush(task) },
 		func(task *eventloop.Task) { task.YieldToBatch(); waitForFlush(task); task.YieldToBatch() },
 		func(*eventloop.Task) { assert.NoError(t, eventloop.Runtime.Sleep(t.Context(), time.Microsecond)) },
@@ -110,8 +111,8 @@ func TestNoWakeUpIsLostInAnyKindOfWait(t *testing.T) {
 			assert.False(t, new(eventloop.Event).Wait(ctx))
 		},
 	}
-	for _, period := range []time.Duration{300 * time.Microsecond, 0} {
-		eventloop.SetPollPeriod(period)
+	for _, roundTrip := range []time.Duration{300 * time.Microsecond, 0} {
+		eventloop.SetRoundTrip(roundTrip)
 		var group sync.WaitGroup
 		for actionIndex := range 64 {
 			client := startEchoTask(t, func(task *eventloop.Task) {
@@ -224,5 +225,28 @@ func TestConnectionKeepsItsDataAndDeadlineBetweenPollers(t *testing.T) {
 		sendByte(t, client)
 		_, err := client.Read(make([]byte, 1))
 		require.ErrorIs(t, err, io.EOF)
+	}
+}
+
+func TestRequestThatFollowsAReplyIsNotHeld(t *testing.T) {
+	defer eventloop.SetRoundTrip(0)
+	eventloop.SetRoundTrip(time.Second)
+	var heldCount, attachedCount atomic.Int32
+	client := startEchoTask(t, func(*eventloop.Task) {
+		if eventloop.ProcessRounds.HoldsCaller() {
+			heldCount.Add(1)
+		}
+		// The reply of an attached task comes after it has parked.
+		var reply eventSetter
+		eventloop.FlushAfterBatch(&reply)
+		if eventloop.IsAttached() && reply.Wait(t.Context()) {
+			attachedCount.Add(1)
+			assert.False(t, eventloop.ProcessRounds.HoldsCaller())
+		}
+	})
+	for attemptCount := 0; heldCount.Load() < 3 || attachedCount.Load() < 3; attemptCount++ {
+		require.Less(t, attemptCount, 1000, "no request was held after a pause")
+		time.Sleep(5 * time.Millisecond)
+		exchangeByte(t, client)
 	}
 }

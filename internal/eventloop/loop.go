@@ -16,10 +16,9 @@ import (
 
 const (
 	maxWorkerCount = 64
-	// A batch is sized for unpacedBatchTime, or for pacedBatchTime if the network is slow enough for paced polls. Another worker
-	// starts when a whole batch waits for each, and stops when less than half a batch waits. If no processor is left for it, the
-	// loop is overloaded.
-	unpacedBatchTime, pacedBatchTime = time.Millisecond, 2 * time.Millisecond
+	// A batch is sized for batchTime. Another worker starts when a whole batch waits for each, and stops when less than half a batch
+	// waits. The loop is overloaded if overloadTime waits for each, and no processor is left for another.
+	batchTime, overloadTime = 500 * time.Microsecond, 2 * time.Millisecond
 	// minTaskTime is the least estimate of a task's turn, which follows about the last taskTimeSampleCount batches.
 	minTaskTime, taskTimeSampleCount = 5 * time.Microsecond, 16
 )
@@ -32,12 +31,12 @@ type loop struct {
 	usedWorkerCount atomic.Int32
 	isOverloaded    atomic.Bool
 	supervisor      supervisor
-	pacer           pacer
 
 	mutex      sync.Mutex
 	startError error
 	// dispatchers and ready hold the runnable tasks, with and without Task.isDispatcher.
 	dispatchers, ready taskQueue
+	rounds             roundSchedule
 	// taskTime estimates one turn of a task.
 	taskTime time.Duration
 	// stoppedWorkers have run before. workerCount is the number of the others.
@@ -103,10 +102,6 @@ func (l *loop) assignBatch(w *worker) bool {
 		l.dispatchers.moveTo(&w.batch, l.dispatchers.getLength())
 		return true
 	}
-	batchTime := unpacedBatchTime
-	if l.pacer.period > 0 {
-		batchTime = pacedBatchTime
-	}
 	if l.workerCount > 1 && l.getBacklogLocked() < batchTime/2 {
 		l.stoppedWorkers, l.workerCount = append(l.stoppedWorkers, w), l.workerCount-1
 		return false
@@ -114,11 +109,11 @@ func (l *loop) assignBatch(w *worker) bool {
 	w.sampledCount, w.batchStartTime = min(l.ready.getLength(), int(batchTime/l.taskTime)+1), w.now
 	l.ready.moveTo(&w.batch, w.sampledCount)
 	w.isSaturated = l.workerCount >= min(w.processorCount, maxWorkerCount)
-	needsWorker := l.getBacklogLocked() >= batchTime*time.Duration(l.workerCount)
-	if needsWorker && !w.isSaturated {
+	backlog := l.getBacklogLocked() / time.Duration(l.workerCount)
+	if backlog >= batchTime && !w.isSaturated {
 		l.addWorkerLocked()
 	}
-	if isOverloaded := needsWorker && w.isSaturated; isOverloaded != l.isOverloaded.Load() {
+	if isOverloaded := backlog >= overloadTime && w.isSaturated; isOverloaded != l.isOverloaded.Load() {
 		l.isOverloaded.Store(isOverloaded)
 	}
 	return true
@@ -133,19 +128,19 @@ func (l *loop) isIdleLocked() bool {
 	return l.workerCount == 1 && l.ready.getLength()+l.dispatchers.getLength() == 0
 }
 
-// pollLocked polls the sockets, without the mutex. The last worker waits until a task is runnable.
+// pollLocked polls the sockets, without the mutex. The last worker waits until a task is runnable, unless it has a round to start.
 func (l *loop) pollLocked(w *worker) {
 	l.isPolling = true
-	delay := l.pacer.getDelay(w.now)
+	delay := l.rounds.getPollDelay(w.now)
 	isDelayed := delay > 0 && l.isIdleLocked()
 	l.mutex.Unlock()
 	if isDelayed {
 		l.poller.sleep(delay)
 		w.recordWakeUp()
 	}
-	eventCount := l.poller.poll()
+	l.poller.poll()
 	l.mutex.Lock()
-	for l.isIdleLocked() {
+	for l.isIdleLocked() && l.rounds.held.getLength() == 0 {
 		l.isWaiting = true
 		l.mutex.Unlock()
 		l.poller.waitForInput()
@@ -153,10 +148,10 @@ func (l *loop) pollLocked(w *worker) {
 		l.isWaiting = false
 		l.mutex.Unlock()
 		w.recordWakeUp()
-		eventCount += l.poller.poll()
+		l.poller.poll()
 		l.mutex.Lock()
 	}
 	l.isPolling = false
-	l.pacer.recordPoll(eventCount, w.now)
+	l.rounds.lastPollTime = w.now
 	l.supervisor.recordPoll()
 }

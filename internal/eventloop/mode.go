@@ -76,7 +76,7 @@ func addReadSample(now time.Duration) {
 	case elapsed >= readRateInterval:
 		rate := float64(s.readCount) / elapsed.Seconds()
 		isBusy := rate >= enablingReadRate || rate >= disablingReadRate && s.isEnabled.Load()
-		toleratesDelay := processLoop.pacer.allowedPeriod.Load() > 0
+		toleratesDelay := processLoop.rounds.getPeriod() > 0
 		s.isEnabled.Store(isBusy && toleratesDelay && runtime.GOMAXPROCS(0) >= minProcessorCount)
 		s.readCount, s.intervalStart = 0, now
 	}

@@ -13,13 +13,13 @@ import (
 
 func TestAutomaticModeFollowsLoad(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	defer SetPollPeriod(0)
+	defer SetRoundTrip(0)
 	defer SetMode(ModeAlways)
 	SetMode(ModeAuto)
 	for _, step := range []struct {
 		name                     string
 		readRate, processorCount int
-		pollPeriod               time.Duration
+		roundTrip                time.Duration
 		isEnabled                bool
 	}{
 		{"moderate load", 5000, 4, time.Millisecond, false},
@@ -27,23 +27,13 @@ func TestAutomaticModeFollowsLoad(t *testing.T) {
 		{"moderate load after high load", 5000, 4, time.Millisecond, true},
 		{"low load", 2000, 4, time.Millisecond, false},
 		{"two processors", 10000, 2, time.Millisecond, false},
-		{"fast network", 10000, 4, 0, false},
+		{"data center", 10000, 4, 400 * time.Microsecond, true},
+		{"loopback", 10000, 4, 30 * time.Microsecond, false},
 	} {
 		runtime.GOMAXPROCS(step.processorCount)
-		SetPollPeriod(step.pollPeriod)
+		SetRoundTrip(step.roundTrip)
 		selector.readCount = step.readRate
 		addReadSample(selector.intervalStart + time.Second)
 		assert.Equal(t, step.isEnabled, IsEnabled(), step.name)
-	}
-}
-
-func TestPollsArePacedOnlyIfTheyShareEvents(t *testing.T) {
-	const period = time.Millisecond
-	for eventsPerPeriod, expectedDelay := range map[int]time.Duration{1: 0, 4: period / 2} {
-		var paced pacer
-		paced.allowedPeriod.Store(int64(period))
-		paced.recordPoll(eventsPerPeriod*int(rateInterval/period), rateInterval)
-		assert.Equal(t, expectedDelay, paced.getDelay(rateInterval+period/2))
-		assert.Zero(t, paced.getDelay(rateInterval+period))
 	}
 }

@@ -76,8 +76,8 @@ func (p *poller) takeEvents(epoll int) []unix.EpollEvent {
 	return p.events[:count]
 }
 
-// poll wakes the waiters of the sockets that have become ready, and returns the number of events.
-func (p *poller) poll() int {
+// poll wakes the waiters of the sockets that have become ready.
+func (p *poller) poll() {
 	events := p.takeEvents(p.socketEpoll)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -89,7 +89,6 @@ func (p *poller) poll() int {
 			s.handleEvents(event.Events)
 		}
 	}
-	return len(events)
 }
 
 // waitForInput returns when poll has an event, or after interruptWait.

@@ -32,6 +32,8 @@ type Task struct {
 	// worker is the last that has run the task.
 	worker                       *worker
 	isThreadLocked, isDispatcher bool
+	// A worker has last resumed the task at resumeTime, and at replyTime for an Event.Wait.
+	resumeTime, replyTime time.Duration
 	// watchedContext wakes the task when it is done. Most waits of a task have the same context.
 	watchedContext context.Context
 	stopWatching   func() bool

@@ -54,6 +54,9 @@ func (w *worker) run() {
 			}
 			continue
 		}
+		if !w.isDispatching && !w.isWriting && processLoop.startRoundIfDue(w) {
+			continue
+		}
 		w.runFlushes()
 		w.isWriting = w.writers.getLength() > 0
 		if w.isWriting {
@@ -71,7 +74,7 @@ func (w *worker) run() {
 
 // runTask reports whether t has stayed attached. Otherwise w belongs to another goroutine.
 func (w *worker) runTask(t *Task) (isAttached bool) {
-	t.worker = w
+	t.worker, t.resumeTime = w, w.now
 	t.state.Store(stateRunning)
 	w.taskStartTime.Store(int64(w.now))
 	w.task.Store(t)
@@ -80,6 +83,8 @@ func (w *worker) runTask(t *Task) (isAttached bool) {
 	switch {
 	case isAttached && reason == yieldBatchEnd:
 		w.batch.push(t)
+	case isAttached && reason == yieldRound:
+		processLoop.holdForRound(t)
 	case isAttached && reason == yieldWrite && !w.isWriting:
 		w.writers.push(t)
 	default:

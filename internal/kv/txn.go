@@ -29,7 +29,7 @@ type TxnOptions struct {
 	IsAdmitted bool
 	// IgnoresStorageBudget is set for writes that the caller bounds, and that a full database needs.
 	IgnoresStorageBudget bool
-	// IsUrgent keeps reads from waiting to share packets and confirmations with others, which costs CPU time.
+	// IsUrgent keeps requests from waiting for a round, which costs CPU time.
 	IsUrgent bool
 	// ReplayCount is the number of earlier attempts at the same work. A higher one is less often a deadlock's victim.
 	ReplayCount int

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
@@ -14,8 +15,8 @@ type DatabaseCache interface {
 	// Covers reports whether Read is likely to succeed. If not, it may start a load.
 	Covers(target CacheTarget) bool
 	// CheckFreshness returns a version at or above every commit that was acknowledged before the call. It returns zero unless the
-	// cache has that version, and home would admit a plain read at once.
-	CheckFreshness(ctx context.Context, isUrgent bool) kv.Version
+	// cache has that version, and home would admit a plain read at once. Unless rounds is nil, the check waits for the next round.
+	CheckFreshness(ctx context.Context, rounds eventloop.Rounds) kv.Version
 	// Read answers plain reads as home does, but its Cost lacks that of the request. It returns false if the cache lacks target.
 	Read(target CacheTarget, body *message.Read) (_ message.Response, isAnswered bool)
 }
@@ -79,7 +80,7 @@ func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *m
 		if !isRunning {
 			t.database.budget.unreportedCost.Add(int64(t.meter.TakeUnreportedCost()))
 		}
-		target.MinVersion = cache.CheckFreshness(ctx, t.locks.options.IsUrgent)
+		target.MinVersion = cache.CheckFreshness(ctx, t.findRounds())
 		t.meter.Resume()
 		t.costs.roundTripCount++
 		if target.MinVersion == 0 {

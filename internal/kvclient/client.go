@@ -14,6 +14,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/clusterconfig"
+	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -62,6 +63,8 @@ type Config struct {
 	Settings *clusterconfig.Cache
 	// FetchSettings, if set, adds every acknowledged change to Settings.
 	FetchSettings func(context.Context) (clusterconfig.Settings, error)
+	// Rounds, if set, delays the requests of transactions that hold no lock.
+	Rounds eventloop.Rounds
 	// OpenCache, if set, returns the read cache of a database that sessions use, or nil.
 	OpenCache func(CacheSource) DatabaseCache
 }
@@ -203,7 +206,6 @@ func (c *Client) sendOnce(ctx context.Context, clusterKey []byte, request *messa
 	buffer := requestPool.Get().(*[]byte)
 	request.Flags |= c.config.Flags
 	*buffer = request.Append((*buffer)[:0])
-	request.MarkDeferrable(*buffer)
 	encodedSize = len(*buffer)
 	reply, err := c.config.Sender.Send(ctx, clusterKey, *buffer)
 	if cap(*buffer) <= maxPooledRequestSize {

@@ -232,9 +232,6 @@ func (c *readCall) readRange(ctx context.Context, destination target, reads []kv
 	if t.hasConfirmedSnapshot() && isOneRange {
 		request.Flags |= message.FlagSkipConfirm
 	}
-	if t.locks.options.IsUrgent {
-		request.Flags |= message.FlagUrgent
-	}
 	if c.PrefetchHints != nil && !t.LocksReads() {
 		body.PrefetchHints = c.PrefetchHints.Requested
 	}

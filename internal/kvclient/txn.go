@@ -148,6 +148,9 @@ func (t *txn) meterRequest(clusterKey []byte, request *message.Request, response
 	}
 	t.meter.PauseForNetwork()
 	defer t.meter.Resume()
+	if rounds := t.findRounds(); rounds != nil {
+		rounds.WaitForRound()
+	}
 	isHome := t.database.isHome(clusterKey)
 	if isHome {
 		request.SchemaVersion, request.Dependency = t.schemaVersion, t.dependency

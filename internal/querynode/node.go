@@ -138,7 +138,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 	cache := newReadCache(ctx, config, controlClient.GetSender(), registry)
 	client := kvclient.New(kvclient.Config{
 		Sender: sender, HashKey: identity.HashKey, Runtime: eventloop.Runtime, OpenCache: cache.OpenDatabase, Settings: controlClient.GetSettingsCache(),
-		FetchSettings: controlClient.FetchSettings,
+		FetchSettings: controlClient.FetchSettings, Rounds: eventloop.ProcessRounds,
 	})
 	history := config.Backup
 	history.Store, history.Client, history.Logger = clusterStore.MakeDeferredStore(catalog.SelectUnusedSpans), client, config.Logger

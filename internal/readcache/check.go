@@ -5,47 +5,34 @@ import (
 	"errors"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/baltra/baltradb/internal/eventloop"
-	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
 )
 
 // A round is one freshness check. Reads join it until its first one, the owner, closes and sends it. So it is sent after each has begun.
-//
-// In the event loop, the owner closes it at the end of its batch. Elsewhere it does so at once, unless maxUnpacedCount reads are in flight. It
-// then waits for a reply, or for a read that arrives pacingInterval after the last round was sent. That needs no timer.
-const maxUnpacedCount, pacingInterval = 4, 750 * time.Microsecond
+// The owner closes it when the query node's next round starts or, if its reads do not wait for that, at the end of the event loop's batch.
 
 // queueKey identifies the reads that can share a round. A leader that confirms by itself may wait, so each range then has its own rounds.
 type queueKey struct {
 	leaderNodeID, voterNodeID kv.NodeID
 	rangeID                   kv.RangeID
+	isHeld                    bool
 }
 
-// checkTable has the queues with an unfinished round.
+// checkTable has the rounds that reads can still join.
 type checkTable struct {
-	mutex  sync.Mutex
-	queues map[queueKey]*checkQueue
-}
-
-type checkQueue struct {
-	key       queueKey
-	openRound *round
-	// sentCount is the number of reads in flight.
-	sentCount  int
-	lastSentAt time.Duration
+	mutex      sync.Mutex
+	openRounds map[queueKey]*round
 }
 
 // round is guarded by the table's mutex while it is open, and then belongs to its owner until that wakes the others.
 type round struct {
-	queue *checkQueue
-	// waiters starts with the owner, which waits if isPaced is set.
+	key queueKey
+	// waiters starts with the owner.
 	waiters []*waiter
-	isPaced bool
 	// copies has no duplicates, and is parallel to body.Checks.
 	copies []*databaseCopy
 	voters []kv.ConfirmingVoter
@@ -64,47 +51,33 @@ type waiter struct {
 var roundPool = sync.Pool{New: func() any { return new(round) }}
 
 // CheckFreshness implements kvclient.DatabaseCache.
-func (d *database) CheckFreshness(ctx context.Context, isUrgent bool) kv.Version {
+func (d *database) CheckFreshness(ctx context.Context, rounds eventloop.Rounds) kv.Version {
 	checked := d.current.Load()
 	if checked == nil || checked.getPosition().StreamID == 0 {
 		return 0
 	}
 	own, quorum := d.cache.waiterPool.Get().(*waiter), d.cache.config.Router.FindQuorum(d.source.GetPrefix())
-	owned, isPaced := d.cache.joinRound(own, checked, quorum, isUrgent)
-	// After a canceled wait, own may still be set, and so is not reused.
-	isCanceled := (owned == nil || isPaced) && !own.event.Wait(ctx)
-	if owned != nil {
-		d.cache.runRound(ctx, owned, quorum)
-	}
-	if isCanceled {
-		return 0
+	if owned := d.cache.joinRound(own, checked, quorum, rounds != nil); owned != nil {
+		d.cache.runRound(ctx, owned, quorum, rounds)
+	} else if !own.event.Wait(ctx) {
+		return 0 // own may still be set, and so is not reused.
 	}
 	defer d.cache.waiterPool.Put(own)
 	return own.version
 }
 
 // joinRound returns the round if the caller has become its owner.
-func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quorum, isUrgent bool) (owned *round, isPaced bool) {
-	key := queueKey{leaderNodeID: quorum.LeaderNodeID, voterNodeID: quorum.Voter.NodeID}
+func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quorum, isHeld bool) (owned *round) {
+	key := queueKey{leaderNodeID: quorum.LeaderNodeID, voterNodeID: quorum.Voter.NodeID, isHeld: isHeld}
 	if key.voterNodeID == 0 {
 		key.rangeID = quorum.RangeID
 	}
-	isUrgent = isUrgent || eventloop.IsAttached()
 	c.checks.mutex.Lock()
 	defer c.checks.mutex.Unlock()
-	queue := c.checks.queues[key]
-	if queue == nil {
-		queue = &checkQueue{key: key}
-		c.checks.queues[key] = queue
-	}
-	isPaced = !isUrgent && queue.sentCount >= invariants.VaryValue("maxUnpacedCount", maxUnpacedCount, 1) &&
-		c.config.Runtime.Now()-queue.lastSentAt < pacingInterval
-	open := queue.openRound
+	open := c.checks.openRounds[key]
 	if open == nil {
 		owned = roundPool.Get().(*round)
-		owned.queue, owned.isPaced, open, queue.openRound = queue, isPaced, owned, owned
-	} else if !isPaced {
-		open.wakeOwnerLocked()
+		owned.key, open, c.checks.openRounds[key] = key, owned, owned
 	}
 	if own.copyIndex = slices.Index(open.copies, checked); own.copyIndex < 0 {
 		own.copyIndex, open.copies = len(open.copies), append(open.copies, checked)
@@ -113,44 +86,30 @@ func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quo
 		open.voters = append(open.voters, quorum.Voter)
 	}
 	open.waiters = append(open.waiters, own)
-	return owned, isPaced
-}
-
-func (r *round) wakeOwnerLocked() {
-	if r.isPaced {
-		r.isPaced = false
-		r.waiters[0].event.Set()
-	}
+	return owned
 }
 
 // runRound closes r, sends it and wakes its reads. If the owner's ctx ends or the owner panics, the round fails, and its reads go to home.
-func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum) {
+func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum, rounds eventloop.Rounds) {
 	var appliedUpdates []message.StreamUpdate
 	defer func() { r.finish(appliedUpdates) }()
-	updates := c.closeAndSendRound(ctx, r, quorum)
+	c.closeRound(r, rounds)
+	updates := c.sendRound(ctx, r, quorum)
 	for index, checked := range r.copies {
 		checked.applyUpdate(r.body.Checks[index].Offset, &updates[index])
 	}
 	appliedUpdates = updates
 }
 
-func (c *Cache) closeAndSendRound(ctx context.Context, r *round, quorum routing.Quorum) []message.StreamUpdate {
-	eventloop.YieldToBatchEnd()
-	queue, sentAt := r.queue, c.config.Runtime.Now()
+func (c *Cache) closeRound(r *round, rounds eventloop.Rounds) {
+	if rounds != nil {
+		rounds.WaitForRound()
+	} else {
+		eventloop.YieldToBatchEnd()
+	}
 	c.checks.mutex.Lock()
-	queue.openRound, queue.sentCount, queue.lastSentAt = nil, queue.sentCount+len(r.waiters), sentAt
-	c.checks.mutex.Unlock()
-	defer func() {
-		c.checks.mutex.Lock()
-		defer c.checks.mutex.Unlock()
-		queue.sentCount -= len(r.waiters)
-		if queue.openRound != nil {
-			queue.openRound.wakeOwnerLocked()
-		} else if queue.sentCount == 0 {
-			delete(c.checks.queues, queue.key)
-		}
-	}()
-	return c.sendRound(ctx, r, quorum)
+	defer c.checks.mutex.Unlock()
+	delete(c.checks.openRounds, r.key)
 }
 
 // finish wakes the reads, and recycles r. updates is nil if the round has failed.

@@ -41,13 +41,17 @@ func (c *delayedCluster) SendToQuorum(ctx context.Context, quorum routing.Quorum
 	return c.Cluster.SendToQuorum(ctx, quorum, clusterKey, voters, request)
 }
 
+// HoldsCaller and WaitForRound implement eventloop.Rounds.
+func (*delayedCluster) HoldsCaller() bool { return true }
+func (*delayedCluster) WaitForRound()     { time.Sleep(time.Microsecond) }
+
 func runInVirtualTime(t *testing.T, cacheSize int64, run func(*delayedCluster)) {
 	synctest.Test(t, func(t *testing.T) {
 		// A bubble starts before the origin of clock.System.
 		time.Sleep(time.Second - clock.System.Now())
 		c := &delayedCluster{Cluster: storagetest.NewCluster(t), t: t}
-		client, cache := c.NewCachingClient(readcache.Config{Router: c, Mode: readcache.ModeAuto, Size: cacheSize})
-		c.client, c.Statistics = client, &cache.Statistics
+		cache := readcache.New(t.Context(), readcache.Config{Router: c, Runtime: clock.SystemRuntime, Mode: readcache.ModeAuto, Size: cacheSize})
+		c.client, c.Statistics = c.NewClient(kvclient.Config{OpenCache: cache.OpenDatabase, Rounds: c}), &cache.Statistics
 		run(c)
 	})
 }

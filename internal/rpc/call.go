@@ -3,7 +3,6 @@ package rpc
 import (
 	"context"
 	"sync"
-	"time"
 
 	"github.com/baltra/baltradb/internal/eventloop"
 )
@@ -20,7 +19,7 @@ type Call struct {
 
 var callPool = sync.Pool{New: func() any { return new(Call) }}
 
-func (c *connection) startCall(method Method, parts [][]byte, isDeferrable bool) (*Call, error) {
+func (c *connection) startCall(method Method, parts [][]byte) (*Call, error) {
 	call := callPool.Get().(*Call)
 	c.mutex.Lock()
 	if c.closeError != nil {
@@ -35,14 +34,9 @@ func (c *connection) startCall(method Method, parts [][]byte, isDeferrable bool)
 
 	c.activity.recordUse()
 	var err error
-	switch window := time.Duration(c.windowSizer.window.Load()); {
-	case eventloop.IsAttached():
+	if eventloop.IsAttached() {
 		err = c.writeInBatch(header, parts)
-	case isDeferrable && callCount >= minPingWindowCallCount && c.hasFastNetwork():
-		err = c.writeAfterPong(header, parts)
-	case isDeferrable && window > 0:
-		err = c.deferFrame(header, parts, window)
-	default:
+	} else {
 		err = c.writeFrame(header, parts, callCount >= batchingThreshold)
 	}
 	if err != nil {

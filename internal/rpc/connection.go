@@ -61,8 +61,6 @@ type connection struct {
 	writer       *writer
 	closed       chan struct{}
 	activity     activity
-	windowSizer  windowSizer
-	pingWindow   pingWindow
 	// remoteVersions is nil during the handshake.
 	remoteVersions atomic.Pointer[versionRange]
 	// loopRoundTrip is the network's round trip if the event loop may read the connection, and otherwise zero.
@@ -89,7 +87,7 @@ func newConnection(endpoint *Endpoint, peer *Peer) *connection {
 
 // writeFrame sends a frame without blocking. If expectsMore is set, other frames are likely to follow at once.
 func (c *connection) writeFrame(header frameHeader, parts [][]byte, expectsMore bool) error {
-	isFlusher, err := c.writer.queueFrame(header, parts, false)
+	isFlusher, err := c.writer.queueFrame(header, parts)
 	// Handlers make replies and confirmations. Other frames come from goroutines that the cork would only delay.
 	isFromHandler := c.peer == nil || c.peer.target.Lane == LaneHeartbeat
 	switch {
@@ -104,18 +102,9 @@ func (c *connection) writeFrame(header frameHeader, parts [][]byte, expectsMore 
 
 // writeInBatch sends a frame with the others of the event loop's batch.
 func (c *connection) writeInBatch(header frameHeader, parts [][]byte) error {
-	isFlusher, err := c.writer.queueFrame(header, parts, false)
+	isFlusher, err := c.writer.queueFrame(header, parts)
 	if isFlusher {
 		eventloop.FlushAfterBatch(c.writer)
-	}
-	return err
-}
-
-// deferFrame sends a frame within window, or earlier with one that is not deferred.
-func (c *connection) deferFrame(header frameHeader, parts [][]byte, window time.Duration) error {
-	isFirst, err := c.writer.queueFrame(header, parts, true)
-	if isFirst {
-		c.endpoint.windowTimer.add(c.writer, window)
 	}
 	return err
 }
@@ -205,9 +194,7 @@ func (c *connection) dispatchFrame(header frameHeader, payload []byte) error {
 		c.finishCall(header.callID, nil, &RemoteError{Message: string(payload)})
 	case framePing:
 		return c.writeFrame(frameHeader{kind: framePong}, nil, false)
-	case framePong:
-		c.windowSizer.recordPong()
-		c.updatePingWindow(-1, false)
+	case framePong: // Its read has counted as an answer.
 	default:
 		return fmt.Errorf("unknown frame kind %d", header.kind)
 	}

@@ -57,7 +57,6 @@ type Endpoint struct {
 	cancel         context.CancelFunc
 	supportContext context.Context
 	endSupport     context.CancelCauseFunc
-	windowTimer    windowTimer
 	cork           cork
 	// readers runs the successors of frameReaders.
 	readers *workerpool.Pool

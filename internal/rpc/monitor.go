@@ -3,7 +3,6 @@ package rpc
 import (
 	"errors"
 	"sync/atomic"
-	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
 )
@@ -47,11 +46,10 @@ func (e *Endpoint) runMonitor() {
 		}
 		e.cork.flushDelayed() // A handler may be stuck on the disk.
 		connections := e.listConnections()
-		updatePollPeriod(connections)
+		publishRoundTrip(connections)
 		for _, connection := range connections {
 			if connection.peer != nil {
 				connection.checkActivity(int(e.config.IdleTimeout / interval))
-				connection.updateWindow(interval)
 			}
 		}
 	}
@@ -86,17 +84,8 @@ func (c *connection) checkActivity(maxIdleTickCount int) {
 		a.silentTickCount++
 	case hasCalls || (a.idleTickCount == 0 && a.unpingedTickCount >= messagePingTickCount):
 		a.silentTickCount, a.unpingedTickCount = 1, 0
-		c.sendPing()
-	}
-}
-
-// updateWindow sizes the send window of a dialed connection, and measures the round trip of a busy one.
-func (c *connection) updateWindow(interval time.Duration) {
-	c.mutex.Lock()
-	lastCallID := c.lastCallID
-	c.mutex.Unlock()
-	if c.windowSizer.update(lastCallID, interval) && c.windowSizer.pingTime.CompareAndSwap(0, int64(clock.System.Now())) {
-		c.sendPing()
+		// If the queue is full, the peer is not reading, and the ping timeout applies all the same.
+		_ = c.writeFrame(frameHeader{kind: framePing}, nil, false)
 	}
 }
 

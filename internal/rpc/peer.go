@@ -54,15 +54,6 @@ func (p *Peer) Call(ctx context.Context, method Method, parts ...[]byte) ([]byte
 
 // StartCall is the first half of Call. It does not block, and its only error is ErrNotSent.
 func (p *Peer) StartCall(method Method, parts ...[]byte) (*Call, error) {
-	return p.startCall(method, parts, false)
-}
-
-// StartDeferrableCall is StartCall for a request that may wait a fraction of the round trip, to share a write with others.
-func (p *Peer) StartDeferrableCall(method Method, parts ...[]byte) (*Call, error) {
-	return p.startCall(method, parts, true)
-}
-
-func (p *Peer) startCall(method Method, parts [][]byte, isDeferrable bool) (*Call, error) {
 	connection := p.established.Load()
 	if connection == nil {
 		var recentFailure error
@@ -71,7 +62,7 @@ func (p *Peer) startCall(method Method, parts [][]byte, isDeferrable bool) (*Cal
 			return nil, p.wrapNotSent(recentFailure)
 		}
 	}
-	return connection.startCall(method, parts, isDeferrable)
+	return connection.startCall(method, parts)
 }
 
 // Send queues the concatenation of parts as a one-way message, without blocking. Messages may be lost, and those that

@@ -34,9 +34,9 @@ type writer struct {
 	onError func(error)
 
 	mutex sync.Mutex
-	// One of hasFlusher and hasWindow is true whenever frames are queued. The first is true before start.
-	hasFlusher, hasWindow bool
-	queued, recycled      []byte
+	// hasFlusher is true before start, and whenever frames are queued.
+	hasFlusher       bool
+	queued, recycled []byte
 	// queuedCount is the number of frames since the last write.
 	queuedCount uint64
 	// largeFrames holds the unsent remainders of fragmented frames, of largeSize bytes in total.
@@ -57,8 +57,8 @@ func (w *writer) start(output net.Conn, socket *socket, closed <-chan struct{}) 
 }
 
 // queueFrame queues a frame without blocking. If it returns true, the caller has become the flusher, and must call
-// flushOnce or flushLater; or, if isDeferred is set, it must arrange a call of endWindow. One-way messages keep their order.
-func (w *writer) queueFrame(header frameHeader, parts [][]byte, isDeferred bool) (mustFlush bool, err error) {
+// flushOnce or flushLater. One-way messages keep their order.
+func (w *writer) queueFrame(header frameHeader, parts [][]byte) (mustFlush bool, err error) {
 	header.size = sumSizes(parts)
 	if err := checkPayloadSize(header.size); err != nil {
 		return false, err
@@ -81,9 +81,7 @@ func (w *writer) queueFrame(header frameHeader, parts [][]byte, isDeferred bool)
 		w.queued = appendFrame(w.queued, header, parts...)
 	}
 	w.queuedCount++
-	if mustFlush = !w.hasFlusher && (!isDeferred || !w.hasWindow); mustFlush {
-		w.hasFlusher, w.hasWindow = !isDeferred, w.hasWindow || isDeferred
-	}
+	mustFlush, w.hasFlusher = !w.hasFlusher, true
 	w.mutex.Unlock()
 	return mustFlush, nil
 }
@@ -91,17 +89,6 @@ func (w *writer) queueFrame(header frameHeader, parts [][]byte, isDeferred bool)
 func (w *writer) growQueueLocked(addedSize int) {
 	if size := len(w.queued) + addedSize; size > max(cap(w.queued), maxRetainedBufferSize/2) && size <= pooledBufferSize {
 		w.queued = append(bufferPool.Get().(*[pooledBufferSize]byte)[:0], w.queued...)
-	}
-}
-
-// endWindow sends the deferred frames, unless another frame has taken them along.
-func (w *writer) endWindow() {
-	w.mutex.Lock()
-	mustFlush := !w.hasFlusher && len(w.queued)+w.largeSize > 0
-	w.hasFlusher, w.hasWindow = w.hasFlusher || mustFlush, false
-	w.mutex.Unlock()
-	if mustFlush {
-		w.flushOnce()
 	}
 }
 

@@ -44,15 +44,32 @@ func connectThroughSender(t *testing.T, sender *matchCountingSender) *sqltest.Co
 	return sqltest.Connect(t, url)
 }
 
-func TestFirstReadsOfASessionAreNotDeferred(t *testing.T) {
-	sender := &matchCountingSender{isMatch: message.IsDeferrable}
-	connection := connectThroughSender(t, sender)
-	connection.Run("SELECT balance FROM account WHERE id = 1")
-	require.Zero(t, sender.matchCount.Load())
+// countingRounds holds every caller, for no time.
+type countingRounds struct{ waitCount atomic.Int64 }
+
+func (*countingRounds) HoldsCaller() bool { return true }
+func (r *countingRounds) WaitForRound()   { r.waitCount.Add(1) }
+
+func TestRoundsDelayNeitherNewSessionsNorBlocks(t *testing.T) {
+	cluster, rounds := storagetest.NewCluster(t), new(countingRounds)
+	node := sqltest.StartNodeWithOptions(t, cluster, sql.Options{Cluster: cluster.NewClient(kvclient.Config{Rounds: rounds})}, pgwire.Options{})
+	url := node.CreateDatabase("app")
+	sqltest.Connect(t, url).Run("CREATE TABLE account (id int PRIMARY KEY, balance int); INSERT INTO account VALUES (1, 0), (2, 0)")
+	const read, update = "SELECT balance FROM account WHERE id = 1", "UPDATE account SET balance = balance + 1 WHERE id = 2"
+	rounds.waitCount.Store(0)
+	connection := sqltest.Connect(t, url)
+	connection.Run(read)
+	require.Zero(t, rounds.waitCount.Load(), "the login or the first query has waited")
 	for range 10 {
-		connection.Run("SELECT balance FROM account WHERE id = 1")
+		connection.Run(read)
 	}
-	require.Positive(t, sender.matchCount.Load())
+	require.Positive(t, rounds.waitCount.Swap(0))
+	connection.Run(update)
+	require.Positive(t, rounds.waitCount.Swap(0))
+	for _, statement := range []string{"BEGIN", read, read + " FOR UPDATE", update, "COMMIT"} {
+		connection.Run(statement)
+		require.Zero(t, rounds.waitCount.Load(), statement)
+	}
 }
 
 func TestBlindUpdateThatReturnsItsKeyNeedsNoSecondRequest(t *testing.T) {

@@ -78,17 +78,17 @@ func (r *Router) recordVoter(clusterKey []byte, voter kv.ConfirmingVoter) {
 }
 
 // startConfirmation asks the cached confirming voter of a range, if there is one.
-func (r *Router) startConfirmation(cached *voterCache, isDeferrable bool) confirmationCall {
+func (r *Router) startConfirmation(cached *voterCache) confirmationCall {
 	voter := cached.current.Load()
 	if voter == nil {
 		return noConfirmation
 	}
-	return r.callVoter(cached, voter, isDeferrable)
+	return r.callVoter(cached, voter)
 }
 
-func (r *Router) callVoter(cached *voterCache, voter *encodedVoter, isDeferrable bool) confirmationCall {
+func (r *Router) callVoter(cached *voterCache, voter *encodedVoter) confirmationCall {
 	if peer := r.findPeer(voter.NodeID); peer != nil {
-		if call, err := peer.StartCall(rpc.MethodConfirm, voter.encoded, nil, isDeferrable); err == nil {
+		if call, err := peer.StartCall(rpc.MethodConfirm, voter.encoded, nil); err == nil {
 			return confirmationCall{voter, call, r.config.Runtime.Now()}
 		}
 	}

@@ -113,14 +113,13 @@ func (r *Router) call(ctx context.Context, cached *entry, nodeID kv.NodeID, meth
 		return nil, fmt.Errorf("%w: node %d: %w", kv.ErrNotDelivered, nodeID, errUnknownAddress)
 	}
 	confirmation := noConfirmation
-	isDeferrable := method == rpc.MethodKV && message.IsDeferrable(request)
 	if method == rpc.MethodKV && message.AcceptsConfirmingVoter(request) {
 		r.predictVoter(cached)
-		confirmation = r.startConfirmation(&cached.voter, isDeferrable)
+		confirmation = r.startConfirmation(&cached.voter)
 	}
 	prefix := prefixPool.Get().(*[]byte)
 	*prefix = codec.AppendBytes(append((*prefix)[:0], confirmation.voter.encoded...), clusterKey)
-	call, err := peer.StartCall(method, *prefix, request, isDeferrable)
+	call, err := peer.StartCall(method, *prefix, request)
 	prefixPool.Put(prefix)
 	var encoded []byte
 	if err == nil {

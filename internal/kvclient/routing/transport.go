@@ -15,7 +15,7 @@ type Transport interface {
 // Peer is an rpc.Peer. A request is the concatenation of prefix and body, which it does not retain.
 type Peer interface {
 	GetTarget() rpc.Target
-	StartCall(method rpc.Method, prefix, body []byte, isDeferrable bool) (Call, error)
+	StartCall(method rpc.Method, prefix, body []byte) (Call, error)
 }
 
 // Call is an rpc.Call.
@@ -31,7 +31,7 @@ type Replier interface {
 }
 
 func callPeer(ctx context.Context, peer Peer, method rpc.Method, request []byte) ([]byte, error) {
-	call, err := peer.StartCall(method, nil, request, false)
+	call, err := peer.StartCall(method, nil, request)
 	if err != nil {
 		return nil, err
 	}
@@ -50,10 +50,7 @@ func (t endpointTransport) Handle(method rpc.Method, handler func([]byte, Replie
 
 type endpointPeer struct{ *rpc.Peer }
 
-func (p endpointPeer) StartCall(method rpc.Method, prefix, body []byte, isDeferrable bool) (Call, error) {
-	if isDeferrable {
-		return p.StartDeferrableCall(method, prefix, body)
-	}
+func (p endpointPeer) StartCall(method rpc.Method, prefix, body []byte) (Call, error) {
 	return p.Peer.StartCall(method, prefix, body)
 }
 

@@ -88,7 +88,7 @@ type peer struct {
 
 func (p peer) GetTarget() rpc.Target { return p.target }
 
-func (p peer) StartCall(method rpc.Method, prefix, body []byte, _ bool) (routing.Call, error) {
+func (p peer) StartCall(method rpc.Method, prefix, body []byte) (routing.Call, error) {
 	r, c := p.runtime, p.runtime.cluster
 	id, err := strconv.Atoi(p.target.Address)
 	require.NoError(c.t, err)

@@ -9,12 +9,9 @@ import (
 	"github.com/baltra/baltradb/internal/readcache"
 )
 
-// NewCachingClient returns the client of another query node, and its read cache. The router defaults to the cluster.
+// NewCachingClient returns the client of another query node, and its read cache.
 func (c *Cluster) NewCachingClient(config readcache.Config) (*kvclient.Client, *readcache.Cache) {
-	config.Runtime = clock.SystemRuntime
-	if config.Router == nil {
-		config.Router = c
-	}
+	config.Runtime, config.Router = clock.SystemRuntime, c
 	cache := readcache.New(c.t.Context(), config)
 	return c.NewClient(kvclient.Config{OpenCache: cache.OpenDatabase}), cache
 }
