@@ -52,6 +52,8 @@ const (
 	CollationVersion Version = 7
 	// HealthReportVersion adds the polls of query nodes by name servers.
 	HealthReportVersion Version = 7
+	// AlternateVoterVersion adds kv.ConfirmingVoter.Alternate.
+	AlternateVoterVersion Version = 7
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 7
 )

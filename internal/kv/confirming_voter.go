@@ -13,6 +13,35 @@ type ConfirmingVoter struct {
 	ReplicaID ReplicaID
 	// Term is the leader's.
 	Term uint64
+	// Alternate, unless it is zero, is another voter whose confirmation counts as well. A sender may ask both, and take the first answer.
+	Alternate AlternateVoter
+}
+
+// AlternateVoter has the fields in which two confirming voters of one leadership differ.
+type AlternateVoter struct {
+	NodeID    NodeID
+	BootID    uint64
+	ReplicaID ReplicaID
+}
+
+// alternateTag precedes an AlternateVoter, from clusterconfig.AlternateVoterVersion on. Without one the tag is 0, or 1 from a node of
+// cluster version 6 that confirms reads in batches.
+const alternateTag = 2
+
+// SwapAlternate returns the voter that w.Alternate names, with w as its alternate.
+func (w ConfirmingVoter) SwapAlternate() ConfirmingVoter {
+	return ConfirmingVoter{
+		NodeID: w.Alternate.NodeID, BootID: w.Alternate.BootID, RangeID: w.RangeID, ReplicaID: w.Alternate.ReplicaID, Term: w.Term,
+		Alternate: AlternateVoter{NodeID: w.NodeID, BootID: w.BootID, ReplicaID: w.ReplicaID},
+	}
+}
+
+// Covers reports whether w, which a leader has named, includes every voter that can confirm for a sender that has asked askedVoter.
+func (w ConfirmingVoter) Covers(askedVoter ConfirmingVoter) bool {
+	if askedVoter.Alternate.NodeID == 0 {
+		askedVoter.Alternate = w.Alternate
+	}
+	return w.NodeID != 0 && w == askedVoter
 }
 
 // Append appends the encoding of w.
@@ -22,7 +51,12 @@ func (w ConfirmingVoter) Append(buffer []byte) []byte {
 		return buffer
 	}
 	buffer = codec.AppendUint(codec.AppendFixedUint(buffer, w.BootID), w.RangeID)
-	return codec.AppendBool(codec.AppendUint(codec.AppendUint(buffer, w.ReplicaID), w.Term), false)
+	buffer = codec.AppendUint(codec.AppendUint(buffer, w.ReplicaID), w.Term)
+	if w.Alternate.NodeID == 0 {
+		return append(buffer, 0)
+	}
+	buffer = codec.AppendUint(append(buffer, alternateTag), w.Alternate.NodeID)
+	return codec.AppendUint(codec.AppendFixedUint(buffer, w.Alternate.BootID), w.Alternate.ReplicaID)
 }
 
 // ReadConfirmingVoter reads a value of ConfirmingVoter.Append.
@@ -35,6 +69,8 @@ func ReadConfirmingVoter(decoder *codec.Decoder) ConfirmingVoter {
 		NodeID: nodeID, BootID: decoder.ReadFixedUint(),
 		RangeID: RangeID(decoder.ReadUint()), ReplicaID: ReplicaID(decoder.ReadUint()), Term: decoder.ReadUint(),
 	}
-	decoder.ReadBool() // With this flag, leaders of earlier releases offer to confirm reads in batches.
+	if decoder.ReadUint() == alternateTag {
+		voter.Alternate = AlternateVoter{NodeID: NodeID(decoder.ReadUint()), BootID: decoder.ReadFixedUint(), ReplicaID: ReplicaID(decoder.ReadUint())}
+	}
 	return voter
 }

@@ -17,9 +17,9 @@ import (
 
 // queueKey identifies the reads that can share a round. A leader that confirms by itself may wait, so each range then has its own rounds.
 type queueKey struct {
-	leaderNodeID, voterNodeID kv.NodeID
-	rangeID                   kv.RangeID
-	isHeld                    bool
+	leaderNodeID, voterNodeID, alternateNodeID kv.NodeID
+	rangeID                                    kv.RangeID
+	isHeld                                     bool
 }
 
 // checkTable has the rounds that reads can still join.
@@ -68,7 +68,7 @@ func (d *database) CheckFreshness(ctx context.Context, rounds eventloop.Rounds) 
 
 // joinRound returns the round if the caller has become its owner.
 func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quorum, isHeld bool) (owned *round) {
-	key := queueKey{leaderNodeID: quorum.LeaderNodeID, voterNodeID: quorum.Voter.NodeID, isHeld: isHeld}
+	key := queueKey{leaderNodeID: quorum.LeaderNodeID, voterNodeID: quorum.Voter.NodeID, alternateNodeID: quorum.Voter.Alternate.NodeID, isHeld: isHeld}
 	if key.voterNodeID == 0 {
 		key.rangeID = quorum.RangeID
 	}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/eventloop"
 )
@@ -13,9 +14,13 @@ type Call struct {
 	callID     uint64
 	// finished is set once, after payload and err.
 	finished eventloop.Event
+	// selector is the event of a SelectCall, if there is one, and becomes finishedSelector before finished is set.
+	selector atomic.Pointer[eventloop.Event]
 	payload  []byte
 	err      error
 }
+
+var finishedSelector eventloop.Event
 
 var callPool = sync.Pool{New: func() any { return new(Call) }}
 
@@ -53,6 +58,20 @@ func (c *Call) Wait(ctx context.Context) ([]byte, error) {
 	return c.release()
 }
 
+// SelectCall returns a call that has finished, or first once ctx is done. Both still need their Wait or Cancel.
+func SelectCall(ctx context.Context, first, second *Call) *Call {
+	selector := new(eventloop.Event)
+	for _, call := range []*Call{first, second} {
+		if call.selector.Swap(selector) == &finishedSelector {
+			return call
+		}
+	}
+	if selector.Wait(ctx) && first.selector.Load() != &finishedSelector {
+		return second
+	}
+	return first
+}
+
 // Cancel discards the reply.
 func (c *Call) Cancel() {
 	c.abandon(nil)
@@ -68,12 +87,16 @@ func (c *Call) abandon(cause error) {
 func (c *Call) release() ([]byte, error) {
 	payload, err := c.payload, c.err
 	c.connection, c.payload, c.err = nil, nil, nil
+	c.selector.Store(nil)
 	callPool.Put(c)
 	return payload, err
 }
 
 func (c *Call) finish(payload []byte, err error) {
 	c.payload, c.err = payload, err
+	if selector := c.selector.Swap(&finishedSelector); selector != nil {
+		selector.Set()
+	}
 	c.finished.Set()
 }
 

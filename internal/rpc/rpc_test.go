@@ -316,3 +316,26 @@ func TestStreamCarriesBytes(t *testing.T) {
 		require.True(t, bytes.Equal(expected, received))
 	})
 }
+
+func TestSelectCallReturnsTheAnsweredCall(t *testing.T) {
+	server, target := startEchoServer(t, Config{})
+	server.Handle(MethodConfirm, func(Request) {})
+	peer := startEndpoint(t, Config{PingTimeout: time.Hour}).GetPeer(target)
+	startCall := func(method Method) *Call {
+		call, err := peer.StartCall(method)
+		require.NoError(t, err)
+		return call
+	}
+	for index := range 1000 {
+		calls, answeredIndex := []*Call{startCall(MethodKV), startCall(MethodConfirm)}, index%2
+		calls[0], calls[answeredIndex] = calls[answeredIndex], calls[0]
+		require.Same(t, calls[answeredIndex], SelectCall(t.Context(), calls[0], calls[1]))
+		_, err := calls[answeredIndex].Wait(t.Context())
+		require.NoError(t, err)
+		calls[1-answeredIndex].Cancel()
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	first := startCall(MethodConfirm)
+	require.Same(t, first, SelectCall(ctx, first, startCall(MethodConfirm)))
+}

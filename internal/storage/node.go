@@ -316,6 +316,7 @@ func (n *node) openStore() (err error) {
 	config := replica.Config{
 		NodeID: n.id, Engine: n.engine, Application: n.server, Transport: raftTransport{n}, Clock: n.config.Clock, Logger: n.logger,
 		GetLoad:       func() []byte { return n.controller.GetEncodedLoad() },
+		Settings:      n.settings.Cache,
 		OnRangeChange: func(replica.RangeStatus) { n.routeServer.NotifyRouteChange() },
 		OnLogWrite:    n.metrics.recordLogWrite,
 		SampleReads:   n.engine.SampleReads,

@@ -19,8 +19,10 @@ const (
 	minConfirmationTimeout, maxConfirmationTimeout = 5 * time.Millisecond, 50 * time.Millisecond
 	// voterRetryDelay is how long a range's leader confirms reads itself after its voter has failed.
 	voterRetryDelay = time.Second
+	// For hedgingDuration after a node has answered lateAnswerDelay later than a leader, reads also ask its alternate.
+	lateAnswerDelay, hedgingDuration = 4 * time.Millisecond, 10 * time.Second
 	// voterBufferSize holds the encoding of a typical kv.ConfirmingVoter.
-	voterBufferSize = 32
+	voterBufferSize = 48
 )
 
 var errUnconfirmed = errors.New("the voter did not confirm the range's leader")
@@ -47,9 +49,10 @@ var noConfirmation = confirmationCall{voter: encodeVoter(kv.ConfirmingVoter{})}
 
 // confirmationCall is a confirmation in flight, or noConfirmation.
 type confirmationCall struct {
-	voter     *encodedVoter
-	call      Call
-	startTime time.Duration
+	voter *encodedVoter
+	// call is nil if no voter has been asked, and secondCall unless both have.
+	call, secondCall Call
+	startTime        time.Duration
 }
 
 // predictVoter derives a range's voter from its route, once per term, so that the first read of a new range or leader needs
@@ -78,41 +81,92 @@ func (r *Router) recordVoter(clusterKey []byte, voter kv.ConfirmingVoter) {
 }
 
 // startConfirmation asks the cached confirming voter of a range, if there is one.
-func (r *Router) startConfirmation(cached *voterCache) confirmationCall {
+func (r *Router) startConfirmation(cached *voterCache, isLogin bool) confirmationCall {
 	voter := cached.current.Load()
 	if voter == nil {
 		return noConfirmation
 	}
-	return r.callVoter(cached, voter)
+	return r.callVoter(cached, voter, isLogin)
 }
 
-func (r *Router) callVoter(cached *voterCache, voter *encodedVoter) confirmationCall {
-	if peer := r.findPeer(voter.NodeID); peer != nil {
-		if call, err := peer.StartCall(rpc.MethodConfirm, voter.encoded, nil); err == nil {
-			return confirmationCall{voter, call, r.config.Runtime.Now()}
+// callVoter also asks the voter's alternate for a login, and if the voter has been late or is unreachable. Asking both for
+// every read would add half to its packets.
+func (r *Router) callVoter(cached *voterCache, voter *encodedVoter, isLogin bool) confirmationCall {
+	pending := confirmationCall{voter: voter, call: r.tryCallVoter(voter.NodeID, voter.encoded), startTime: r.config.Runtime.Now()}
+	switch alternateID := voter.Alternate.NodeID; {
+	case alternateID == 0:
+	case pending.call == nil:
+		pending.call = r.tryCallVoter(alternateID, voter.encoded)
+	case isLogin || r.wasLate(voter.NodeID, pending.startTime):
+		pending.secondCall = r.tryCallVoter(alternateID, voter.encoded)
+	}
+	if pending.call == nil {
+		cached.recordFailure(pending.startTime)
+		return noConfirmation
+	}
+	return pending
+}
+
+// tryCallVoter returns nil if the request cannot be sent.
+func (r *Router) tryCallVoter(nodeID kv.NodeID, encoded []byte) Call {
+	if peer := r.findPeer(nodeID); peer != nil {
+		if call, err := peer.StartCall(rpc.MethodConfirm, encoded, nil); err == nil {
+			return call
 		}
 	}
-	cached.recordFailure(r.config.Runtime.Now())
-	return noConfirmation
+	return nil
 }
 
-// finishConfirmation ends a call. If the leader's reply depends on it, it fails unless the confirming voter confirms in time.
+func (r *Router) wasLate(nodeID kv.NodeID, now time.Duration) bool {
+	lateTime, isFound := r.lateAnswerTimes.Load(nodeID)
+	return isFound && now-lateTime.(time.Duration) < hedgingDuration
+}
+
+// finishConfirmation ends the calls. If the leader's reply depends on them, it fails unless a voter confirms in time.
 func (r *Router) finishConfirmation(cached *voterCache, pending confirmationCall, isRequired bool) error {
-	if !isRequired {
-		if pending.voter.NodeID != 0 {
-			pending.call.Cancel()
-		}
+	switch {
+	case !isRequired:
+		cancelCall(pending.call)
+		cancelCall(pending.secondCall)
 		return nil
-	}
-	if pending.voter.NodeID == 0 {
+	case pending.call == nil:
 		return errUnconfirmed
 	}
-	reply, _ := pending.call.Wait(r.confirmationDeadline.getContext(r.config.Runtime, pending.startTime))
-	if decoder := codec.NewDecoder(reply); decoder.ReadBool() {
-		return nil
+	replyTime := r.config.Runtime.Now()
+	isConfirmed := r.waitForEitherVoter(r.confirmationDeadline.getContext(r.config.Runtime, pending.startTime, replyTime), pending)
+	now := r.config.Runtime.Now()
+	if now-replyTime >= lateAnswerDelay {
+		r.lateAnswerTimes.Store(pending.voter.NodeID, now)
 	}
-	cached.recordFailure(r.config.Runtime.Now())
-	return errUnconfirmed
+	if !isConfirmed {
+		cached.recordFailure(now)
+		return errUnconfirmed
+	}
+	return nil
+}
+
+func (r *Router) waitForEitherVoter(ctx context.Context, pending confirmationCall) (isConfirmed bool) {
+	first, second := pending.call, pending.secondCall
+	if second != nil && r.config.Transport.SelectCall(ctx, first, second) == second {
+		first, second = second, first
+	}
+	if waitForVoter(ctx, first) {
+		cancelCall(second)
+		return true
+	}
+	return second != nil && waitForVoter(ctx, second)
+}
+
+func waitForVoter(ctx context.Context, call Call) (isConfirmed bool) {
+	reply, _ := call.Wait(ctx)
+	decoder := codec.NewDecoder(reply)
+	return decoder.ReadBool()
+}
+
+func cancelCall(call Call) {
+	if call != nil {
+		call.Cancel()
+	}
 }
 
 func (c *voterCache) recordFailure(now time.Duration) {
@@ -149,8 +203,7 @@ type deadline struct {
 }
 
 // getContext is called when the leader has answered a read that was sent at startTime.
-func (d *sharedDeadline) getContext(source clock.Clock, startTime time.Duration) context.Context {
-	now := source.Now()
+func (d *sharedDeadline) getContext(source clock.Clock, startTime, now time.Duration) context.Context {
 	if current := d.current.Load(); current != nil && now < current.renewalTime {
 		return current.ctx
 	}

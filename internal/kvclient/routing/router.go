@@ -44,7 +44,9 @@ type Router struct {
 	// peers maps a kv.NodeID to its Peer in rpc.LaneRequest.
 	peers sync.Map
 	// voterBootIDs maps a kv.NodeID to its boot ID in the last kv.ConfirmingVoter that named it.
-	voterBootIDs         sync.Map
+	voterBootIDs sync.Map
+	// lateAnswerTimes maps a kv.NodeID to the time at which a read has last waited lateAnswerDelay for its confirmation.
+	lateAnswerTimes      sync.Map
 	confirmationDeadline sharedDeadline
 	outages              outageTable
 	warnings             warningLimiter
@@ -115,7 +117,7 @@ func (r *Router) call(ctx context.Context, cached *entry, nodeID kv.NodeID, meth
 	confirmation := noConfirmation
 	if method == rpc.MethodKV && message.AcceptsConfirmingVoter(request) {
 		r.predictVoter(cached)
-		confirmation = r.startConfirmation(&cached.voter)
+		confirmation = r.startConfirmation(&cached.voter, message.Type(request[0]) == message.TypeOpen)
 	}
 	prefix := prefixPool.Get().(*[]byte)
 	*prefix = codec.AppendBytes(append((*prefix)[:0], confirmation.voter.encoded...), clusterKey)

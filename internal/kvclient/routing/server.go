@@ -81,7 +81,7 @@ type responder struct {
 
 func (r *responder) DelegateConfirmation(voter kv.ConfirmingVoter) bool {
 	r.nextVoter, r.flags = voter, hasVoter
-	if voter.NodeID != 0 && voter == r.askedVoter {
+	if voter.Covers(r.askedVoter) {
 		r.flags |= needsConfirmation
 	}
 	return r.flags&needsConfirmation != 0

@@ -33,7 +33,7 @@ func (r *Router) SendToQuorum(ctx context.Context, quorum Quorum, clusterKey, vo
 		return r.Send(ctx, clusterKey, request)
 	}
 	cached := r.cache.findEntry(clusterKey)
-	confirmation := r.callVoter(&cached.voter, &encodedVoter{quorum.Voter, voters})
+	confirmation := r.callVoter(&cached.voter, &encodedVoter{quorum.Voter, voters}, false)
 	reply, err := r.call(ctx, cached, quorum.LeaderNodeID, rpc.MethodKV, clusterKey, request)
 	if err := r.finishConfirmation(&cached.voter, confirmation, err == nil); err != nil {
 		return nil, err

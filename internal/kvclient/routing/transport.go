@@ -10,6 +10,8 @@ import (
 type Transport interface {
 	GetPeer(target rpc.Target) Peer
 	Handle(method rpc.Method, handler func(payload []byte, replier Replier))
+	// SelectCall is rpc.SelectCall.
+	SelectCall(ctx context.Context, first, second Call) Call
 }
 
 // Peer is an rpc.Peer. A request is the concatenation of prefix and body, which it does not retain.
@@ -46,6 +48,10 @@ func (t endpointTransport) GetPeer(target rpc.Target) Peer {
 
 func (t endpointTransport) Handle(method rpc.Method, handler func([]byte, Replier)) {
 	t.endpoint.Handle(method, func(request rpc.Request) { handler(request.Payload, endpointReplier{request}) })
+}
+
+func (endpointTransport) SelectCall(ctx context.Context, first, second Call) Call {
+	return rpc.SelectCall(ctx, first.(*rpc.Call), second.(*rpc.Call))
 }
 
 type endpointPeer struct{ *rpc.Peer }

@@ -59,7 +59,7 @@ func (s *Server) checkStreams(clusterKey []byte, body *message.CheckStreams, res
 func (l *leader) isConfirmedBy(voters []kv.ConfirmingVoter) bool {
 	preferred, alternate := l.leadership.GetConfirmingVoters()
 	return slices.ContainsFunc(voters, func(voter kv.ConfirmingVoter) bool {
-		return voter.NodeID != 0 && (voter == preferred || voter == alternate)
+		return preferred.Covers(voter) || alternate.Covers(voter)
 	})
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/engine"
@@ -34,6 +35,9 @@ type Config struct {
 	// OnFailure is called once if the store takes itself out of service: its disk is full, stalled or irreparable, or it is
 	// an old copy (ErrStaleDisk or ErrRecoveredOldDisk). The store then sends and answers nothing.
 	OnFailure func(err error)
+
+	// Settings defaults to those of clusterconfig.BaseVersion.
+	Settings *clusterconfig.Cache
 
 	// AwaitsWitnesses keeps a starting store out of replication until FinishWitnessCheck.
 	AwaitsWitnesses bool

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/kv"
 )
 
@@ -22,14 +23,23 @@ func (l *leadership) GetConfirmingVoters() (preferred, alternate kv.ConfirmingVo
 		member, _ := descriptor.FindReplica(peer.nodeID)
 		return kv.ConfirmingVoter{NodeID: member.NodeID, BootID: peer.bootID, RangeID: descriptor.RangeID, ReplicaID: member.ReplicaID, Term: l.term}
 	}
-	if len(peers) > 1 && peers[1].isLive {
-		alternate = describeVoter(peers[1])
+	preferred = describeVoter(peers[0])
+	if len(peers) == 1 || !peers[1].isLive {
+		return preferred, alternate
 	}
-	return describeVoter(peers[0]), alternate
+	alternate = describeVoter(peers[1])
+	if !l.store.config.Settings.IsActive(clusterconfig.AlternateVoterVersion) {
+		return preferred, alternate
+	}
+	preferred.Alternate = kv.AlternateVoter{NodeID: alternate.NodeID, BootID: alternate.BootID, ReplicaID: alternate.ReplicaID}
+	return preferred, preferred.SwapAlternate()
 }
 
-// ConfirmLeader reports whether this node is voter and has voted in no later term. It does not block.
+// ConfirmLeader reports whether this node is voter or its alternate, and has voted in no later term. It does not block.
 func (s *Store) ConfirmLeader(voter kv.ConfirmingVoter) bool {
+	if voter.Alternate.NodeID == s.config.NodeID {
+		voter = voter.SwapAlternate()
+	}
 	if voter.NodeID != s.config.NodeID || voter.BootID != s.bootID || !s.isServing.Load() {
 		return false
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/raftlog"
@@ -106,6 +107,7 @@ func Open(config Config) (*Store, error) {
 	config.SnapshotChunkBytes = cmp.Or(config.SnapshotChunkBytes, defaultSnapshotChunkBytes)
 	config.SnapshotBytesPerSecond = cmp.Or(config.SnapshotBytesPerSecond, defaultSnapshotBytesPerSecond)
 	config.SnapshotTableBytes = cmp.Or(config.SnapshotTableBytes, defaultSnapshotTableBytes)
+	config.Settings = cmp.Or(config.Settings, clusterconfig.NewCache(nil))
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	config.Clock = cmp.Or(config.Clock, clock.System)
 	if config.Execute == nil {

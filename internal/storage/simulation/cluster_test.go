@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/engine"
@@ -184,7 +185,8 @@ func (n *node) openStore() error {
 		NodeID: n.id, Engine: n.engine, Application: n.application,
 		Transport:       transport{cluster: c, process: current, from: n.id},
 		LogSegmentBytes: c.logSegmentBytes, SnapshotChunkBytes: 512, SnapshotTableBytes: 2 << 10,
-		Logger: n.getLogger(), Clock: current, TickPhase: -current.Now(), Seed: c.random.Uint64() | 1,
+		Settings: clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion)),
+		Logger:   n.getLogger(), Clock: current, TickPhase: -current.Now(), Seed: c.random.Uint64() | 1,
 		// Depending on the node and its start, all, some or few commands are written outside the loop.
 		MinBulkBytes: 1 << (4 * ((uint64(n.id) + n.startCount) % 4)),
 		// One node drops messages as if its entries were large.

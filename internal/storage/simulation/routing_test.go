@@ -163,11 +163,27 @@ func (c *call) Wait(ctx context.Context) ([]byte, error) {
 	return c.reply, c.err
 }
 
+func (r *clientRuntime) SelectCall(ctx context.Context, first, second routing.Call) routing.Call {
+	calls := []*call{first.(*call), second.(*call)}
+	calls[0].checkContext(ctx, 2*time.Millisecond)
+	if !calls[0].isDone && !calls[1].isDone {
+		r.suspend(func(wake func()) { calls[0].wake, calls[1].wake = wake, wake })
+	}
+	if calls[0].isDone {
+		return first
+	}
+	return second
+}
+
 func (c *call) Cancel() { c.finish(nil, nil) }
 
 func (c *call) Reply(prefix, body []byte) {
 	reply := slices.Concat(prefix, body)
-	c.transmit(func() { c.finish(reply, nil) })
+	if delay := c.runtime.answerDelays[c.nodeID]; delay > 0 {
+		c.runtime.cluster.AfterFunc(delay, func() { c.transmit(func() { c.finish(reply, nil) }) })
+	} else {
+		c.transmit(func() { c.finish(reply, nil) })
+	}
 }
 
 func (c *call) Fail(err error) {
@@ -233,4 +249,39 @@ func TestSenderAsksTheConfirmingVoter(t *testing.T) {
 		requireFirstRow(t, database)
 		require.GreaterOrEqual(t, c.now-startTime, time.Second/2, "the leader answered without a confirmation")
 	})
+}
+
+func TestReadsDoNotWaitForTheSlowerFollower(t *testing.T) {
+	for _, slowNodeID := range []kv.NodeID{2, 3} {
+		c := newTransactionCluster(t, clusterOptions{seed: 1, nodeCount: replicaCount, logSegmentBytes: transactionLogSegmentBytes})
+		c.runToCompletion("the databases exist", c.createDatabases)
+		c.completeOperation(c.databases[0].dataPrefix, bindNode((*replica.Store).TransferLeadership, 1))
+		client, runtime := c.newClient(&process{scheduler: &c.scheduler})
+		c.runCoroutine(runtime, "the reads end", func() {
+			database := c.openDatabase(client, &c.databases[0])
+			require.NoError(t, insertKeys(t.Context(), beginTransaction(database, false), firstRowKey))
+			requireFirstRow(t, database)
+			// This delay is below the timeout after which a read is repeated.
+			const answerDelay = 4500 * time.Microsecond
+			runtime.answerDelays = map[kv.NodeID]time.Duration{slowNodeID: answerDelay}
+			countSlowReads := func(read func()) (slowCount int) {
+				for range 20 {
+					startTime := c.now
+					read()
+					if c.now-startTime >= answerDelay {
+						slowCount++
+					}
+				}
+				return slowCount
+			}
+			require.Zero(t, countSlowReads(func() { c.openDatabase(client, &c.databases[0]) }), "logins")
+			require.LessOrEqual(t, countSlowReads(func() { requireFirstRow(t, database) }), 1, "reads")
+
+			runtime.answerDelays = nil
+			require.NoError(t, runtime.Sleep(t.Context(), time.Minute))
+			clear(c.callCounts)
+			requireFirstRow(t, database)
+			require.Equal(t, 1, c.callCounts[rpc.MethodConfirm])
+		})
+	}
 }

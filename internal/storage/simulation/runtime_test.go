@@ -30,6 +30,8 @@ type clientRuntime struct {
 	unreachable map[kv.NodeID]bool
 	// hasTimedOut holds the nodes whose last connection ended with a ping timeout.
 	hasTimedOut map[kv.NodeID]bool
+	// answerDelays is added to the replies of slow nodes.
+	answerDelays map[kv.NodeID]time.Duration
 }
 
 func (r *clientRuntime) Random() uint64 { return r.cluster.random.Uint64() }
