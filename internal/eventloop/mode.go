@@ -24,11 +24,11 @@ const (
 // Without batches, or without idle processors that Go would wake, the loop only adds latency. So ModeAuto needs
 // minProcessorCount processors, and enables the loop from enablingReadRate reads per second until disablingReadRate.
 //
-// It also needs a network that is slow enough for SetPollPeriod. On a faster one, the loop saves about a fifth of a point read's
-// CPU time and nothing of a commit's, and can double their latency. Use ModeAlways there if reads dominate and CPU time matters
-// more. See journal/event-loop.md.
+// On a faster network than minSlowRoundTrip, the loop can double a statement's latency, which halves the rate of a few clients that
+// each wait for their answer. So there the reads must also come from minBusyTaskCount connections. See journal/request-rounds.md.
 const (
-	minProcessorCount                   = 3
+	minProcessorCount                   = 2
+	minSlowRoundTrip, minBusyTaskCount  = time.Millisecond, 128
 	enablingReadRate, disablingReadRate = 8000, 3000
 	readRateInterval                    = 250 * time.Millisecond
 	readsPerSample                      = 32
@@ -37,6 +37,8 @@ const (
 // selector decides whether the loop is enabled.
 var selector struct {
 	isEnabled atomic.Bool
+	// taskCount is the number of tasks that have read in the interval intervalNumber.
+	intervalNumber, taskCount atomic.Uint32
 
 	mutex sync.Mutex
 	// isFixed is set unless the mode is ModeAuto.
@@ -53,8 +55,12 @@ func SetMode(mode Mode) {
 	selector.isEnabled.Store(mode == ModeAlways)
 }
 
-// CountRead precedes each read of a task, and reports whether it should use a Socket.
-func CountRead() (isEnabled bool) {
+// CountRead precedes each read of the task, and reports whether it should use a Socket.
+func (t *Task) CountRead() (isEnabled bool) {
+	if number := selector.intervalNumber.Load(); t.readIntervalNumber != number {
+		t.readIntervalNumber = number
+		selector.taskCount.Add(1)
+	}
 	if rand.N(readsPerSample) == 0 {
 		addReadSample(clock.System.Now())
 	}
@@ -76,8 +82,9 @@ func addReadSample(now time.Duration) {
 	case elapsed >= readRateInterval:
 		rate := float64(s.readCount) / elapsed.Seconds()
 		isBusy := rate >= enablingReadRate || rate >= disablingReadRate && s.isEnabled.Load()
-		toleratesDelay := processLoop.rounds.getPeriod() > 0
+		toleratesDelay := s.taskCount.Swap(0) >= minBusyTaskCount || processLoop.rounds.getRoundTrip() >= minSlowRoundTrip
 		s.isEnabled.Store(isBusy && toleratesDelay && runtime.GOMAXPROCS(0) >= minProcessorCount)
 		s.readCount, s.intervalStart = 0, now
+		s.intervalNumber.Add(1)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/baltra/baltradb/internal/clock"
 )
 
 func TestAutomaticModeFollowsLoad(t *testing.T) {
@@ -17,21 +19,29 @@ func TestAutomaticModeFollowsLoad(t *testing.T) {
 	defer SetMode(ModeAlways)
 	SetMode(ModeAuto)
 	for _, step := range []struct {
-		name                     string
-		readRate, processorCount int
-		roundTrip                time.Duration
-		isEnabled                bool
+		name                                string
+		readRate, taskCount, processorCount int
+		roundTrip                           time.Duration
+		isEnabled                           bool
 	}{
-		{"moderate load", 5000, 4, time.Millisecond, false},
-		{"high load", 10000, 4, time.Millisecond, true},
-		{"moderate load after high load", 5000, 4, time.Millisecond, true},
-		{"low load", 2000, 4, time.Millisecond, false},
-		{"two processors", 10000, 2, time.Millisecond, false},
-		{"data center", 10000, 4, 400 * time.Microsecond, true},
-		{"loopback", 10000, 4, 30 * time.Microsecond, false},
+		{"moderate load", 5000, 32, 4, time.Millisecond, false},
+		{"high load", 10000, 32, 4, time.Millisecond, true},
+		{"moderate load after high load", 5000, 32, 4, time.Millisecond, true},
+		{"low load", 2000, 32, 4, time.Millisecond, false},
+		{"one processor", 10000, 32, 1, time.Millisecond, false},
+		{"many clients on a fast network", 10000, 1000, 4, 400 * time.Microsecond, true},
+		{"few clients on a fast network", 10000, 32, 4, 400 * time.Microsecond, false},
 	} {
 		runtime.GOMAXPROCS(step.processorCount)
 		SetRoundTrip(step.roundTrip)
+		selector.intervalStart = clock.System.Now() + time.Hour
+		selector.intervalNumber.Add(1)
+		for range step.taskCount {
+			task := new(Task)
+			for range 10 {
+				task.CountRead()
+			}
+		}
 		selector.readCount = step.readRate
 		addReadSample(selector.intervalStart + time.Second)
 		assert.Equal(t, step.isEnabled, IsEnabled(), step.name)

@@ -59,22 +59,24 @@ func (processRounds) WaitForRound() {
 }
 
 // SetRoundTrip sets the usual round trip to storage, from which the period of the rounds follows.
-func SetRoundTrip(roundTrip time.Duration) {
-	period := min(time.Duration(float64(roundTrip)*roundTripsPerPeriod), maxRoundPeriod)
-	if period < minRoundPeriod {
-		period = 0
-	}
-	processLoop.rounds.period.Store(int64(period))
-}
+func SetRoundTrip(roundTrip time.Duration) { processLoop.rounds.roundTrip.Store(int64(roundTrip)) }
 
-// roundSchedule holds the tasks of the next round. The loop's mutex guards all of it but period.
+// roundSchedule holds the tasks of the next round. The loop's mutex guards all of it but roundTrip.
 type roundSchedule struct {
-	period                      atomic.Int64
+	roundTrip                   atomic.Int64
 	held                        taskQueue
 	lastRoundTime, lastPollTime time.Duration
 }
 
-func (s *roundSchedule) getPeriod() time.Duration { return time.Duration(s.period.Load()) }
+func (s *roundSchedule) getRoundTrip() time.Duration { return time.Duration(s.roundTrip.Load()) }
+
+func (s *roundSchedule) getPeriod() time.Duration {
+	period := min(time.Duration(float64(s.getRoundTrip())*roundTripsPerPeriod), maxRoundPeriod)
+	if period < minRoundPeriod {
+		return 0
+	}
+	return period
+}
 
 // releaseIfDue moves the held tasks to batch if their round is due, and reports whether it did.
 func (s *roundSchedule) releaseIfDue(now time.Duration, batch *taskQueue) bool {

@@ -11,7 +11,7 @@ func TestRoundStartsOnePeriodAfterThePreviousOne(t *testing.T) {
 	const period, startTime = maxRoundPeriod, time.Hour
 	var schedule roundSchedule
 	var batch taskQueue
-	schedule.period.Store(int64(period))
+	schedule.roundTrip.Store(int64(3 * time.Millisecond))
 	require.Zero(t, schedule.getPollDelay(startTime), "an idle loop waits for input")
 	schedule.held.push(new(Task))
 	require.True(t, schedule.releaseIfDue(startTime, &batch), "a request after a pause does not wait")

@@ -25,6 +25,8 @@ type Task struct {
 	goroutine atomic.Uintptr
 	state     atomic.Int32
 	usesPool  bool
+	// readIntervalNumber is the selector's interval of the last CountRead.
+	readIntervalNumber uint32
 	// body is the function that runs next, after a wait for awaitedSocket or inputWaiter if one is set.
 	body          func(*Task)
 	awaitedSocket *Socket

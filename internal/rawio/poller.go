@@ -34,7 +34,7 @@ func (c *Conn) RemoveReader() error {
 }
 
 func (c *Conn) prepareTaskRead() {
-	if isEnabled := eventloop.CountRead(); isEnabled != (c.socket != nil) && c.writeMutex.TryLock() {
+	if isEnabled := c.reader.CountRead(); isEnabled != (c.socket != nil) && c.writeMutex.TryLock() {
 		// After a failure, such as a lack of file descriptors, c keeps its poller.
 		_ = c.changePoller()
 		c.writeMutex.Unlock()
