@@ -91,6 +91,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Cache misses of a statement](cache-misses.md)
 - [An event loop on the query node](event-loop.md)
 - [How many processors a node uses](processor-count.md)
+- [Request rounds, and the event loop's queue](request-rounds.md)
 - [Send windows, and delays from the round trip](send-windows.md)
 - [The node-to-node transport](transport.md)
 - [The encoding of storage requests](request-encoding.md)

@@ -49,3 +49,8 @@ an overlap depth of 8 that no running compaction covers. `TestChainOfTablesIsNoC
 
 Pebble's target sizes double from the base level on, which gives 64 MiB in the last level of 1 TB, and about 20,000 tables by calculation. They are now capped at that size, which also bounds a
 compaction. The default of 1,000 open files was the real limit. It is now one per 8 KiB of block cache, up to 32,768 and half of the process's limit. The effect on reads is not measured.
+
+## Quiet nodes
+
+A node counted as quiet with up to three flushes in 45 s, which is about 100 MB, and so also at the fleet's load. It then flushed every 45 s and compacted by hand. Such a flush adds a sublevel of 4 to 5 MB, and four
+of them rewrite 50 to 110 MB of the base level (inherited). A node is now quiet only below an eighth of a memtable in 45 s. At that rate Pebble compacts level 0 by itself at least every 24 minutes.

@@ -134,3 +134,32 @@ did show the noise of such runs on a busy machine: up to 8% in CPU time with 32 
 Confirmation is the default. The lease saves a fifth of a read's CPU time and nothing at p99. Under it a read can be stale
 if a leader's monotonic clock stops while its peers' clocks run, and no guarantee may depend on a clock. It was available as `--read-lease`
 until after 83917fea, and was then deleted: it took 95 lines of its own, and a special case in every vote.
+
+## Without batches
+
+The leader's batches were deleted after 83917fea, because steering gives a query node few leaders, and [rounds](request-rounds.md) share their packets. Without steering, 16 query nodes at 6,000 operations/s
+and 3 ms gave these figures, by the method of that entry:
+
+| | Batches | The sender always asks the voter |
+| --- | --- | --- |
+| Read by key, p50 ms | 12.9, 12.0, 11.5 | 7.6, 5.5, 5.8 |
+| Its p99 | 20.9, 17.7, 16.2 | 19.7, 10.6, 11.1 |
+| CPU µs per operation | 720, 684, 653 | 755, 707, 725 |
+| Write calls | 4.4, 4.5, 4.5 | 5.8, 6.3, 6.3 |
+| First query, p50/p99 ms | 14.1/27, 12.7/20, 12.0/18 | 17.8/40, 12.4/23, 13.2/23 |
+
+The first query had been exempt from the batches, so it gains nothing, and pays for the further packets on these eight cores.
+
+## The slower follower
+
+A read waited for one fixed follower, for up to two timeouts of 5 to 50 ms, and was then repeated. A follower that was short of CPU time therefore delayed the reads of ranges that it did not lead.
+
+| Option | Verdict |
+| --- | --- |
+| Always ask both | Not built. A read would have six packets in place of four, and wake a third node. |
+| Ask the other after a delay | Not built. The read still loses that delay and a round trip, and needs a timer. |
+| Switch to the other after a late answer | Not built. It does not help if both stall now and then, as on a contended host. |
+| Ask both for 10 s after an answer that came 4 ms after the leader's, and for logins | Chosen |
+
+The sender cannot choose the second voter itself, because only the leader knows the current members and their verified boot IDs. So the leader names both, from cluster version 7 on, and skips its own
+confirmation only if the request names no other. In the storage simulation, with one follower 4.5 ms late, no login and one read in 20 waited for it. The effect on a real fleet was not measured by itself.

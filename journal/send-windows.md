@@ -1,5 +1,7 @@
 # Send windows, and delays from the round trip
 
+[Request rounds](request-rounds.md) have since replaced both windows.
+
 ## Problem
 
 At the fleet's load, a node sleeps between requests, and almost every message has its own write call and its own wake-up: 6.3 write calls per

@@ -3,8 +3,10 @@ package readcache
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/kv"
@@ -14,6 +16,8 @@ import (
 
 // A round is one freshness check. Reads join it until its first one, the owner, closes and sends it. So it is sent after each has begun.
 // The owner closes it when the query node's next round starts or, if its reads do not wait for that, at the end of the event loop's batch.
+// Outside the loop, it lets the runnable goroutines join first if minBusyCheckCount rounds are in flight.
+const minBusyCheckCount = 2
 
 // queueKey identifies the reads that can share a round. A leader that confirms by itself may wait, so each range then has its own rounds.
 type queueKey struct {
@@ -24,6 +28,9 @@ type queueKey struct {
 
 // checkTable has the rounds that reads can still join.
 type checkTable struct {
+	// sentCount is the number of rounds in flight.
+	sentCount atomic.Int32
+
 	mutex      sync.Mutex
 	openRounds map[queueKey]*round
 }
@@ -94,6 +101,8 @@ func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum, r
 	var appliedUpdates []message.StreamUpdate
 	defer func() { r.finish(appliedUpdates) }()
 	c.closeRound(r, rounds)
+	c.checks.sentCount.Add(1)
+	defer c.checks.sentCount.Add(-1)
 	updates := c.sendRound(ctx, r, quorum)
 	for index, checked := range r.copies {
 		checked.applyUpdate(r.body.Checks[index].Offset, &updates[index])
@@ -102,10 +111,13 @@ func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum, r
 }
 
 func (c *Cache) closeRound(r *round, rounds eventloop.Rounds) {
-	if rounds != nil {
+	switch {
+	case rounds != nil:
 		rounds.WaitForRound()
-	} else {
+	case eventloop.IsAttached():
 		eventloop.YieldToBatchEnd()
+	case c.checks.sentCount.Load() >= minBusyCheckCount:
+		runtime.Gosched()
 	}
 	c.checks.mutex.Lock()
 	defer c.checks.mutex.Unlock()

@@ -1,0 +1,67 @@
+# Request rounds, and the event loop's queue
+
+## Problem
+
+At 83917fea a query node had five ways to make requests share packets: a timed send window, a ping window, paced polls, the pacing of freshness checks, and the leader's batched confirmations.
+None of them held a commit, so each had its own append and syncs. On a network of 0.4 ms the event loop was off. At 3 ms a read's p99 had 0.2 ms of computing and 8.7 ms of queueing in the loop (inherited).
+
+## Design
+
+- **A task waits, not a frame.** `WaitForRound` parks the task before it encodes its request, and the worker resumes all parked tasks at the end of one batch. So the transport and the messages know nothing
+  of rounds, and an urgent request does not split a round by taking its frames along.
+- **A round starts one period after the previous one.** The period is 2.5 round trips, and at most 2 ms. The first request after a pause leaves at once, and a lightly loaded node has no loop at all.
+- **These do not wait:** logins, a session's first four transactions (and so every HTTP request), blocks, holders of locks, and a task that has had a reply within the last period.
+  The last rule keeps a join or a closed loop from paying for one round per step.
+- **Polls are paced only while tasks are held,** three times per round. That replaced an estimate of the event rate.
+- **Batches take 0.5 ms.** The loop still counts as overloaded only from a backlog of 2 ms per worker.
+
+## Method
+
+`baltradb testbed` with one query node and three storage nodes, and `workload fleet --databases 900 --active-percent 33 --users 100 --connections 2400 --rate 10000 --first-query-rate 100 --warmup 14s --duration 12s`.
+No database was isolated. Four variants ran at a time, each on eight cores of a quiet 32-core virtual machine, and changed cores between the three runs. The host took CPU time during the first run at 3 ms.
+A cell has the three runs, or their median if it has two percentiles. CPU times are µs per operation of all nodes, and latencies ms. No operation failed, and no answer was wrong.
+
+## At 3 ms
+
+| Variant | CPU | Read p50 | Read p99 | Block p50/p99 | First query p50 | First query p99 |
+| --- | --- | --- | --- | --- | --- | --- |
+| 83917fea | 228, 206, 219 | 12.4, 12.4, 12.7 | 18.8, 18.7, 19.3 | 53/93 | 13.7, 13.8, 14.0 | 20, 19, 29 |
+| No batched confirmations, and no [forced flush](bounded-compaction.md#quiet-nodes) | 234, 198, 232 | 13.3, 10.4, 12.9 | 19.6, 18.2, 19.5 | 54/93 | 14.3, 13.1, 14.1 | 20, 20, 21 |
+| And rounds, with batches of 2 ms | 231, 217, 194 | 13.6, 13.4, 13.2 | 21.1, 19.5, 19.7 | 54/93 | 14.0, 13.7, 13.5 | 24, 20, 20 |
+| **And batches of 0.5 ms** | 264, 216, 254 | 8.3, 7.4, 7.7 | 16.9, 11.6, 20.2 | 31/59 | 12.9, 11.3, 11.8 | 23, 18, 32 |
+| And a connection's first six reads outside the loop, as in the rows below | 284, 245, 242 | 9.0, 7.7, 7.8 | 22.1, 14.9, 11.6 | 32/57 | 14.5, 12.0, 12.1 | 36, 27, 17 |
+| Batches of 0.25 ms | 290, 265, 240 | 8.4, 7.1, 6.9 | 21.1, 17.7, 10.4 | 28/59 | 14.2, 11.6, 11.4 | 33, 29, 18 |
+| Batches of 1 ms | 271, 219, 239 | 10.8, 9.6, 9.4 | 69.1, 14.1, 15.9 | 39/68 | 15.0, 12.8, 12.6 | 57, 18, 21 |
+| Two polls per round | 273, 237, 244 | 8.1, 7.8, 7.8 | 13.6, 11.6, 21.8 | 32/59 | 12.6, 12.0, 12.0 | 20, 17, 35 |
+
+**Wrong guess:** that rounds would save 20 µs here, as they had on faster cores (inherited). On these, the load needs 1.2 cores of the query node. One worker then never catches up, and its queue of
+2 to 3 ms already was a round, which each statement paid for three times. Rounds make that wait explicit, and pay it once. Only then can the batches shrink without more packets and syncs.
+
+The short batches cost about 25 µs, most of it on the query node, where a second worker now runs often. They were chosen because they take 5 ms off a read, 22 ms off a block and 2 ms off a first query.
+The first query's p99 rests on 12 samples, and no variant differs beyond its noise. Keeping new connections out of the loop gained nothing, [again](first-query.md#round-trips-and-cpu-time-of-a-login).
+
+## At 0.4 ms
+
+| Variant | CPU | Read p50/p99 | Block p50/p99 | First query p50/p99 |
+| --- | --- | --- | --- | --- |
+| 83917fea, without the loop | 336, 325, 346 | 2.3/5.5 | 11/21 | 5.9/10.8 |
+| The loop with rounds, and batches of 2 ms | 209, 202, 199 | 9.0/15.7 | 36/69 | 8.1/13.8 |
+| **Batches of 0.5 ms** | 210, 231, 241 | 4.1/7.4 | 16/27 | 6.1/10.4 |
+| Two polls per round | 231, 223, 228 | 4.5/8.8 | 17/33 | 6.3/13.1 |
+| One poll per round | 221, 241, 243 | 4.9/9.3 | 19/33 | 6.6/13.0 |
+
+The last three rows kept a connection's first six reads out of the loop.
+
+## When the loop is on
+
+| Load | 83917fea | With the loop |
+| --- | --- | --- |
+| 256 clients in a closed loop at 3 ms, operations/s | 12,700, 12,800, 12,300 | 19,500, 19,500, 19,400 |
+| 32 such clients at 0.4 ms | 11,500, 12,300, 11,700 | 7,200, 7,300, 7,500 |
+| 32 such clients without a delay | 14,300, 15,300, 16,300 | 10,700, 10,200, 10,400 |
+| 256 such clients on loopback, on five busy cores; one run | 25,500 at 129 µs | 27,500 at 112 µs; without the loop, 22,300 at 150 µs |
+| Nodes of two processors at 7,000/s and 3 ms, CPU | 356, 320, 319 | 280, 239, 248; without the loop, 344, 347, 351 |
+| Their first query's p99 | 32, 18, 20 | 34, 16, 21; without the loop, 21, 18, 19 |
+
+**Wrong guess:** that the load alone could turn the loop on. A few clients that each wait for their answer lose a third of their rate to its queue, although no round holds them.
+So below a round trip of 1 ms, the reads must also come from 128 connections within 250 ms. Two processors now suffice.
