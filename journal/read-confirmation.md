@@ -162,4 +162,4 @@ A read waited for one fixed follower, for up to two timeouts of 5 to 50 ms, and 
 | Ask both for 10 s after an answer that came 4 ms after the leader's, and for logins | Chosen |
 
 The sender cannot choose the second voter itself, because only the leader knows the current members and their verified boot IDs. So the leader names both, from cluster version 7 on, and skips its own
-confirmation only if the request names no other. In the storage simulation, with one follower 4.5 ms late, no login and one read in 20 waited for it. The effect on a real fleet was not measured by itself.
+confirmation only if the request names no other. In the storage simulation, with one follower 4.5 ms late, no login and at most one read in 20 waited for it. The effect on a real fleet was not measured by itself.
