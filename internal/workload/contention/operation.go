@@ -22,6 +22,8 @@ type operation struct {
 
 	// writeCount is what the operation adds to its role's storedQuery if it commits. It starts at 1.
 	writeCount int
+	// kind names the operation, if its role has several kinds.
+	kind string
 	// statement is the last one that was sent.
 	statement   string
 	err         error

@@ -31,4 +31,4 @@ type role struct {
 	storedQuery string
 }
 
-var patterns = slices.Concat(contentPatterns, blockPatterns, mixedPatterns, expandORMPatterns())
+var patterns = slices.Concat(contentPatterns, blockPatterns, mixedPatterns, expandORMPatterns(), hotPatterns)

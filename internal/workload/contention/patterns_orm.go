@@ -66,10 +66,11 @@ var ormPatterns = []ormPattern{
 		run: func(o *operation, chooseKey func() int) {
 			article := chooseKey()
 			if o.sequence%10 == 0 {
+				o.kind = "comment"
 				saveNote(o, article)
 				return
 			}
-			o.writeCount = 0
+			o.kind, o.writeCount = "view", 0
 			total := o.queryInteger(selectArticle, article)
 			o.expectEqual(min(total, 10), len(o.query(`SELECT id, body FROM notes WHERE article_id = $1 LIMIT 10`, article)))
 		},

@@ -32,6 +32,8 @@ type Result struct {
 	RetriedCount          int `json:"retried_count"`
 	StatementFailureCount int `json:"statement_failure_count"`
 	CommitFailureCount    int `json:"commit_failure_count"`
+	// Kinds is empty unless the role has several kinds of operation, of which a frequent one would hide the failures of the others.
+	Kinds map[string]KindResult `json:"kinds,omitempty"`
 	// AcknowledgedCount <= StoredCount <= AcknowledgedCount + AmbiguousCount, or there is a violation.
 	AcknowledgedCount int `json:"acknowledged_count"`
 	AmbiguousCount    int `json:"ambiguous_count"`
@@ -39,6 +41,29 @@ type Result struct {
 	// ErrorExamples maps a SQLSTATE and a statement to the first such error.
 	ErrorExamples map[string]string `json:"error_examples,omitempty"`
 	Violations    []string          `json:"violations,omitempty"`
+}
+
+// KindResult counts the operations of one kind.
+type KindResult struct {
+	Count        int `json:"count"`
+	FailureCount int `json:"failure_count"`
+}
+
+func (r *Result) countKind(kind string, hasFailed bool) {
+	counts := r.Kinds[kind]
+	counts.Count++
+	if hasFailed {
+		counts.FailureCount++
+	}
+	r.Kinds[kind] = counts
+}
+
+func (r *Result) formatKinds() string {
+	var parts []string
+	for _, kind := range slices.Sorted(maps.Keys(r.Kinds)) {
+		parts = append(parts, fmt.Sprintf("%s %d/%d", kind, r.Kinds[kind].FailureCount, r.Kinds[kind].Count))
+	}
+	return strings.Join(parts, ", ")
 }
 
 func (r *Result) addViolation(format string, arguments ...any) {
@@ -59,7 +84,7 @@ func JoinViolations(results []*Result) (err error) {
 
 // MakeTable returns a heading and one row per result.
 func MakeTable(results []*Result) [][]any {
-	rows := [][]any{{"PATTERN", "CLIENTS", "COMMITS/S", "SLOWEST 10 S", "P50 MS", "P99 MS", "RETRIED", "FAILED AT STATEMENT", "AT COMMIT", "ACKNOWLEDGED", "STORED", "CHECK", "ERRORS"}}
+	rows := [][]any{{"PATTERN", "CLIENTS", "COMMITS/S", "SLOWEST 10 S", "P50 MS", "P99 MS", "RETRIED", "FAILED AT STATEMENT", "AT COMMIT", "ACKNOWLEDGED", "STORED", "CHECK", "FAILED BY KIND", "ERRORS"}}
 	for _, r := range results {
 		formatShare := func(count int) string { return fmt.Sprintf("%.2f%%", 100*float64(count)/float64(max(r.Count, 1))) }
 		verdict, errorCounts := "ok", []string{}
@@ -76,7 +101,7 @@ func MakeTable(results []*Result) [][]any {
 		rows = append(rows, []any{
 			r.Name, r.ClientCount, fmt.Sprintf("%.0f", r.CommitsPerSecond), slowestRate, fmt.Sprintf("%.1f", r.P50), fmt.Sprintf("%.1f", r.P99),
 			formatShare(r.RetriedCount), formatShare(r.StatementFailureCount), formatShare(r.CommitFailureCount), r.AcknowledgedCount, r.StoredCount, verdict,
-			strings.Join(errorCounts, ", "),
+			r.formatKinds(), strings.Join(errorCounts, ", "),
 		})
 	}
 	return rows

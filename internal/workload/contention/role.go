@@ -32,7 +32,7 @@ type roleRunner struct {
 }
 
 func newRoleRunner(m *measurement, role role) *roleRunner {
-	result := &Result{Name: path.Join(m.pattern.name, role.name), ClientCount: m.clientCount, ErrorExamples: map[string]string{}}
+	result := &Result{Name: path.Join(m.pattern.name, role.name), ClientCount: m.clientCount, ErrorExamples: map[string]string{}, Kinds: map[string]KindResult{}}
 	result.IntervalRates = make([]float64, m.Duration/rateInterval)
 	return &roleRunner{measurement: m, role: role, result: result}
 }
@@ -148,6 +148,9 @@ func (r *roleRunner) recordOperation(o *operation, latency time.Duration, isRetr
 	}
 	if r.role.storedQuery == "" {
 		o.writeCount = 0
+	}
+	if o.kind != "" {
+		r.result.countKind(o.kind, o.err != nil)
 	}
 	if isRetried {
 		r.result.RetriedCount++
