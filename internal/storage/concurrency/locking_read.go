@@ -119,6 +119,11 @@ func (a *attempt) executeLockingReads(body *message.Read, deriver *message.ReadL
 			defer a.tenant.mutex.Unlock()
 			return !a.tryAcquireLocked(deriver.MakeRowLock(rowKey))
 		}
+		options.IsLocked = func(rowKey []byte) bool {
+			a.tenant.mutex.Lock()
+			defer a.tenant.mutex.Unlock()
+			return a.checkOwnerLocked() == nil && a.tenant.locks.HasActiveRowHolder(a.lockOwner, deriver.MakeRowLock(rowKey), a.now)
+		}
 	}
 	return a.executeReads(body, options)
 }

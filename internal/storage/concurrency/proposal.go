@@ -232,6 +232,7 @@ func (v *view) addProposalLocked(pending *proposal) {
 		}
 		v.writtenAt.raise(mutation.Key, pending.version)
 		if mutation.Value == nil {
+			v.recentDeletions.add(mutation.Key, pending.version, len(pending.mutations))
 			v.deletedAt.raise(mutation.Key, pending.version)
 		}
 	}

@@ -66,6 +66,8 @@ type view struct {
 
 	// writtenAt and deletedAt are upper bounds on the versions of the proposed writes and deletions.
 	writtenAt, deletedAt versionBounds
+	// recentDeletions has its own mutex.
+	recentDeletions recentDeletions
 	// resentAt is an upper bound on the versions of the outcomes that a resent commit has recorded. The database's
 	// latch guards it.
 	resentAt kv.Version
@@ -100,6 +102,7 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	loaded.gapVersion = kv.Version(rangeLeader.gapVersion.Load())
 	loaded.writtenAt.raiseAll(rangeLeader.getAppliedVersion())
 	loaded.deletedAt.raiseAll(rangeLeader.getAppliedVersion())
+	loaded.recentDeletions.floor = rangeLeader.getAppliedVersion()
 	engine := rangeLeader.server.config.Engine
 	intents, err := mvcc.LoadIntents(engine, rangeLeader.span.Intersect(keys.MakePrefixSpan(owner.prefix)))
 	loaded.setIntentsLocked(intents)
@@ -146,6 +149,11 @@ func decodeHeader(value []byte) (kv.Header, error) {
 // MayHaveDeletions implements mvcc.Changes.
 func (v *view) MayHaveDeletions(span keys.Span, version kv.Version) bool {
 	return v.deletedAt.get(span) > version
+}
+
+// NarrowToDeletions implements mvcc.Changes.
+func (v *view) NarrowToDeletions(span keys.Span, version kv.Version) keys.Span {
+	return v.recentDeletions.narrowSpan(span, version)
 }
 
 // AppendEpochsAfter implements mvcc.Changes.

@@ -98,6 +98,11 @@ func (t *Table) decline(owner *Owner) {
 	t.end(owner)
 }
 
+// isActive reports true only if no waiter can override the owner.
+func (o *Owner) isActive(now time.Duration) bool {
+	return !o.isEnded && now < o.expiresAt && now-o.activeAt < readerTimeout
+}
+
 // override reports whether the waiter may pass the holder, which is then dead or idle. It may end the holder, or else
 // the waiter's request.
 func (t *Table) override(held holderConflict, waiter *Owner, now time.Duration) bool {

@@ -95,6 +95,16 @@ func (t *Table) HasOtherRowLock(owner *Owner, key []byte) bool {
 	return slices.ContainsFunc(locks, func(other *lock) bool { return other.owner != owner && other.Mode == message.ModeRow })
 }
 
+// HasActiveRowHolder reports true only if TryAcquire would refuse requested, the lock of a single row. It is far cheaper.
+func (t *Table) HasActiveRowHolder(owner *Owner, requested message.Lock, now time.Duration) bool {
+	locks, _ := t.index.points.Get(string(requested.Span.Start))
+	candidate := lock{Lock: requested}
+	return slices.ContainsFunc(locks, func(held *lock) bool {
+		return held.owner != owner && held.isGranted && held.Mode == message.ModeRow && held.owner.isActive(now) &&
+			getModeConflict(&candidate, held) == explicitConflict
+	}) && !slices.ContainsFunc(locks, func(held *lock) bool { return held.owner == owner })
+}
+
 // maxComparedLockCount bounds the locks of one owner that RecordCommittedWrites and compareSerialBlock examine.
 const maxComparedLockCount = 32
 

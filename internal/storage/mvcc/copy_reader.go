@@ -19,6 +19,8 @@ type noChanges struct{}
 
 func (noChanges) MayHaveDeletions(keys.Span, kv.Version) bool { return false }
 
+func (noChanges) NarrowToDeletions(span keys.Span, _ kv.Version) keys.Span { return span }
+
 func (noChanges) AppendEpochsAfter(epochs []uint32, _ kv.Version) ([]uint32, error) {
 	return epochs, nil
 }

@@ -22,6 +22,8 @@ import (
 type Changes interface {
 	// MayHaveDeletions reports false only if no key of span was deleted above version.
 	MayHaveDeletions(span keys.Span, version kv.Version) bool
+	// NarrowToDeletions returns a part of span, which is no point, outside which no key was deleted above version.
+	NarrowToDeletions(span keys.Span, version kv.Version) keys.Span
 	// AppendEpochsAfter is Watermarks.AppendEpochsAfter.
 	AppendEpochsAfter(epochs []uint32, version kv.Version) ([]uint32, error)
 	// GetIntents returns the chunks from their proposal until their removal is applied.

@@ -27,7 +27,10 @@ type ReadOptions struct {
 	// MaxCost stops a scan once Reader.Cost exceeds it, after at least one key.
 	MaxCost admission.Cost
 	// ShouldSkip, if set, omits rows by their key.
+	// The scan then restores no row that was deleted above Snapshot: its deleter has held that row's lock.
 	ShouldSkip func(rowKey []byte) bool
+	// IsLocked, if set, omits rows before they are read. Unlike ShouldSkip, it has no effect.
+	IsLocked func(rowKey []byte) bool
 	// Selector, if set, filters a scan's rows. If IsPacked is set too, the result holds their projections.
 	Selector *fields.Selector
 	IsPacked bool
@@ -83,7 +86,9 @@ func (r *Reader) readSpan(read kv.Read, options ReadOptions) (kv.Result, error) 
 	if err := s.scanWithChunks(span); err != nil {
 		return kv.Result{}, err
 	}
-	if options.Selector == nil {
+	if options.ShouldSkip != nil {
+		return s.makeResult(), nil
+	} else if options.Selector == nil {
 		return s.restoreDeletedPairs()
 	}
 	if hasDeletions, err := r.HasDeletions(read.GetCoveredSpan(s.resume), options.Snapshot); !hasDeletions {
@@ -307,6 +312,9 @@ func (s *scanner) isFull() bool {
 // unless the result is packed.
 func (s *scanner) addRow(key, value []byte) (err error) {
 	if len(value) == 0 {
+		return nil
+	}
+	if isLocked := s.options.IsLocked; isLocked != nil && (s.read.IndexJoin && isLocked(value) || !s.read.IndexJoin && isLocked(key)) {
 		return nil
 	}
 	var rowKey []byte

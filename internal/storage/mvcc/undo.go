@@ -41,8 +41,11 @@ func (r *Reader) iterateDeletions(span keys.Span, version kv.Version, isReverse 
 	if err != nil {
 		return err
 	}
+	if span = r.changes.NarrowToDeletions(span.Widen(), version); span.IsEmpty() {
+		return nil
+	}
 	// visit may list epochs too.
-	span, epochs = span.Widen(), slices.Clone(epochs)
+	epochs = slices.Clone(epochs)
 	for _, epoch := range epochs {
 		err := r.iterateSpace(keys.MakeHistorySpace(keys.DeleteHistory, epoch), makeHistorySpan(span), isReverse, func(historyKey, record []byte) (bool, error) {
 			key, deletedAt := splitHistoryKey(historyKey)
