@@ -34,7 +34,7 @@ const (
 // request is a set of locks that are granted together. They are in the index, so later requests queue behind them.
 type request struct {
 	locks  []*lock
-	ticket uint64
+	ticket ticket
 	since  time.Duration
 	// blocker is the owner whose dependents has this request's owner.
 	blocker *Owner
@@ -162,7 +162,7 @@ func (t *Table) submit(owner *Owner, locks []*lock, isNoWait bool, now time.Dura
 		return outcome
 	}
 	owner.yieldedTo = slices.DeleteFunc(owner.yieldedTo, func(reader *Owner) bool { return reader.isEnded })
-	submitted := &request{locks: locks, ticket: t.IssueSerial(), since: now, bypassesQueue: isNoWait}
+	submitted := &request{locks: locks, since: now, bypassesQueue: isNoWait}
 	switch previous := owner.request; {
 	case len(locks) == 0 && previous != nil && previous.isEmpty(), previous != nil && slices.EqualFunc(previous.locks, locks, haveSameTarget):
 		return Waiting
@@ -174,6 +174,8 @@ func (t *Table) submit(owner *Owner, locks []*lock, isNoWait bool, now time.Dura
 	case previous != nil:
 		t.finishRequest(owner, Granted)
 	}
+	var hasPassed bool
+	submitted.ticket, hasPassed = t.issueTicket(owner, locks, now)
 	for index, added := range submitted.locks {
 		extraSize := 0
 		if index == 0 || added.predicate != locks[index-1].predicate {
@@ -188,7 +190,7 @@ func (t *Table) submit(owner *Owner, locks []*lock, isNoWait bool, now time.Dura
 		t.finishRequest(owner, Unavailable)
 	default:
 		t.statistics.contention.recordWait(owner)
-		if len(t.waiters) > 1 && t.isAwaited(owner) {
+		if len(t.waiters) > 1 && (hasPassed || t.isAwaited(owner)) {
 			t.resolveDeadlocks(owner, now)
 		}
 	}
@@ -213,7 +215,7 @@ func (t *Table) visitBlockers(waiter *Owner, visit func(requested, blocking *loc
 	for _, requested := range pending.locks {
 		t.visitOverlapping(requested.Span, func(other *lock) bool {
 			holder := other.owner
-			if holder == waiter || !other.isGranted && (pending.bypassesQueue || requested.isUpgrade || holder.request.ticket > pending.ticket) ||
+			if holder == waiter || !other.isGranted && (pending.bypassesQueue || requested.isUpgrade || holder.request.ticket.isAfter(pending.ticket)) ||
 				requested.canPass(other) && slices.Contains(holder.yieldedTo, waiter) || waiter.canWriteBeside(requested, other) {
 				return true
 			}
@@ -252,7 +254,7 @@ func (t *Table) evaluate(waiter *Owner, isNoWait bool, now time.Duration) {
 		switch {
 		case blocking.isGranted:
 			holders = addHolder(holders, holderConflict{blocking.owner, reason})
-		case blocker == nil || blocking.owner.request.ticket > blocker.request.ticket:
+		case blocker == nil || blocking.owner.request.ticket.isAfter(blocker.request.ticket):
 			// Behind the last earlier request, a long queue costs one evaluation per grant.
 			blocker = blocking.owner
 		}

@@ -23,13 +23,15 @@ const maxFinishedCount = 256
 type Table struct {
 	owners map[uint64]*Owner
 	index  lockIndex
-	// waiters are the owners that have a request, in ticket order.
+	// waiters are the owners that have a request, in the order of those requests' arrival.
 	waiters []*Owner
 	// unsettled are the waiters whose blockers may have changed.
 	unsettled []*Owner
 	woken     []*Owner
 	// serial orders arrivals, requests, grants and the caller's commits.
 	serial uint64
+	// lastTicketTime is the highest time of any ticket.
+	lastTicketTime time.Duration
 	// tokenBase makes tokens differ from those of every other table.
 	tokenBase  uint64
 	statistics statistics
