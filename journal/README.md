@@ -9,6 +9,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Locks for transaction blocks](locking.md)
 - [Carrying the lock table through a leader change](lock-handover.md)
 - [One concurrency limit, and proportional update locks](concurrency-limit.md)
+- [Queues, the order of waiters, and a limit that views cannot dilute](queues-and-lock-order.md)
 - [Row templates: an insert with a sequence in one request](row-templates.md)
 - [Ordering a block before a later writer: modeled, and not built](reordering-blocks.md)
 - [The transaction runner](transaction-runner.md)

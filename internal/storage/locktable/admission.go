@@ -17,10 +17,12 @@ var admissionSpan = keys.Span{Start: keys.RelativeSpan.End}
 
 const (
 	// The limit grows by the factor e over slowStartBlockCount blocks, over recoveryBlockCount after the first failure, which may be
-	// the only one, and then over steadyBlockCount. Each failure halves it, so at most about 1 / (steadyBlockCount * ln 2) of the blocks fail.
+	// the only one, and then over steadyBlockCount. Each failure halves it, so at most about 1 / (steadyBlockCount * ln 2) of the writing blocks fail.
 	slowStartBlockCount, recoveryBlockCount, steadyBlockCount = 16, 64, 2048
 	// A block that loses its slot counts as that many blocks, because admission cannot protect it.
 	slowStartReclaimWeight, steadyReclaimWeight = 8, 128
+	// After the recovery, a block that only reads counts only if its class has ended minWriteFreeBlockCount blocks since its last write.
+	minWriteFreeBlockCount = 512
 	// A class with minSafeCommitCount commits is exempt from a limit that only the failures of other classes have lowered.
 	minSafeCommitCount = 32
 	// A block loses its slot to a waiter after admissionTimeout without a request, and at the latest after maxAdmissionDuration.
@@ -151,7 +153,7 @@ func (t *Table) releaseSlot(owner *Owner) {
 		otherCount := len(l.holders) - 1
 		l.OverlapCount += otherCount
 		// A limit far above the concurrency in use has not been tested.
-		if owner.hasQueued || l.getLimit() < 2*otherCount {
+		if (owner.hasQueued || l.getLimit() < 2*otherCount) && t.earnsCredit(owner) {
 			l.addCredit(1)
 		}
 		l.holders, owner.holdsSlot = deleteElement(l.holders, owner), false
@@ -159,6 +161,13 @@ func (t *Table) releaseSlot(owner *Owner) {
 		return
 	}
 	t.unsettleAdmissions()
+}
+
+// earnsCredit reports whether the block is evidence for a higher limit. One that only reads cannot fail, so page views would otherwise
+// raise the limit until the failures of the writers among them were rare in relation to all blocks, and not to their own number.
+func (t *Table) earnsCredit(owner *Owner) bool {
+	return owner.hasWrites || t.limiter.DecreaseCount <= 1 ||
+		t.statistics.get(owner.locker.Class).Writes.RemainingCount < renewedTrustCount-minWriteFreeBlockCount
 }
 
 // unsettleAdmissions selects the first waiter of each free slot.

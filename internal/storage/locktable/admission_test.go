@@ -212,3 +212,26 @@ func TestVictimIsTheBlockThatHasShownNoSequenceValue(t *testing.T) {
 	require.Equal(t, Waiting, younger.acquire(makeLock(message.ModeRow, 1)))
 	require.Equal(t, Deadlock, older.acquire(makeLock(message.ModeRow, 2)))
 }
+
+func TestViewsRaiseTheLimitOnlyAfterTheirClassHasStoppedWriting(t *testing.T) {
+	f := newLimiterFixture(t)
+	f.limiter.ConcurrencyLimit = message.ConcurrencyLimit{DecreaseCount: 2}
+	runClosedLoop(f, 2, 2)
+	runQueuedViews := func(count int) {
+		running := f.beginBlock(7)
+		require.Equal(t, Granted, running.acquire(makeShownRead(0, 0)))
+		for range count {
+			next := f.beginBlock(7)
+			require.Equal(t, Waiting, next.acquire(makeShownRead(0, 0)))
+			running.commit()
+			require.Equal(t, Granted, next.poll())
+			running = next
+		}
+		running.commit()
+	}
+	credit := f.limiter.Credit
+	runQueuedViews(minWriteFreeBlockCount - 2)
+	require.Equal(t, credit, f.limiter.Credit)
+	runQueuedViews(100)
+	require.Greater(t, f.limiter.Credit, credit+90)
+}
