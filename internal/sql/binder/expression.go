@@ -36,6 +36,7 @@ func (b *Binder) bindExpr(s *scope, node *pg.Node) *plan.Expr {
 		expr.Location = location
 	}
 	b.deriveCollation(expr)
+	b.checkStorable(expr)
 	b.location = enclosingLocation
 	b.depth--
 	return expr
@@ -339,9 +340,6 @@ func (b *Binder) bindCollate(s *scope, node *pg.CollateClause) *plan.Expr {
 	}
 	if catalog.FindCollation(name) == 0 {
 		b.failf(sqlstate.UndefinedObject, `collation "%s" for encoding "UTF8" does not exist`, name)
-	}
-	if b.Options.CheckCollation != nil {
-		b.check(b.Options.CheckCollation(name))
 	}
 	return &plan.Expr{Kind: plan.ExprCollate, Type: arg.Type, Args: []*plan.Expr{arg}, Name: name}
 }

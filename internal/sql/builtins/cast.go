@@ -83,13 +83,13 @@ func findConversion(source, target *sqlType, context CastContext) (Cast, bool) {
 	case isUnknown(source),
 		target.Category == types.CategoryString && context >= Assignment,
 		source.Category == types.CategoryString && context == Explicit:
-		return newTextConversion(source, target), true
+		return NewTextConversion(source, target), true
 	}
 	return Cast{}, false
 }
 
-// newTextConversion converts through the source's output function and the target's input function.
-func newTextConversion(source, target *sqlType) Cast {
+// NewTextConversion converts through the source's output function and the target's input function.
+func NewTextConversion(source, target *sqlType) Cast {
 	if !isUnknown(source) {
 		target = target.StripIntervalModifier()
 	}

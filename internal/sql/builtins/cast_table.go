@@ -100,7 +100,7 @@ func (c casts) addOIDCasts() {
 	}
 	c.add(types.RegProc, types.RegProcedure, Implicit, relabel)
 	c.add(types.RegProcedure, types.RegProc, Implicit, relabel)
-	fromName := Implementation{Unary: newTextConversion(types.Text, types.RegClass).Eval}
+	fromName := Implementation{Unary: NewTextConversion(types.Text, types.RegClass).Eval}
 	c.addStable(types.Text, types.RegClass, Implicit, fromName)
 	c.addStable(types.Varchar, types.RegClass, Implicit, fromName)
 }
@@ -121,8 +121,8 @@ func (c casts) addStringCasts() {
 		}
 		c.add(t, types.Name, Implicit, toName)
 		c.add(types.Name, t, context, passThrough)
-		c.add(t, types.Char, Assignment, Implementation{Unary: newTextConversion(t, types.Char).Eval})
-		c.add(types.Char, t, context, Implementation{Unary: newTextConversion(types.Char, t).Eval})
+		c.add(t, types.Char, Assignment, Implementation{Unary: NewTextConversion(t, types.Char).Eval})
+		c.add(types.Char, t, context, Implementation{Unary: NewTextConversion(types.Char, t).Eval})
 		// Not relabelings, because citext compares differently.
 		c.add(types.CIText, t, map[bool]CastContext{true: Assignment, false: Implicit}[t == types.BPChar], passThrough)
 		c.add(t, types.CIText, Assignment, map[bool]Implementation{true: adaptPureUnary(types.TrimPadding), false: passThrough}[t == types.BPChar])

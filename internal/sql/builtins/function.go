@@ -92,6 +92,8 @@ type Function struct {
 	Volatility     Volatility
 	AcceptsNull    bool // The function is not strict.
 	Comparison     Comparison
+	// NeedsVersion7 is set if a node of cluster version 6 lacks the function.
+	NeedsVersion7 bool
 	// BuildsValue is set if the result is built from a document, so that the caller must check the domains in it.
 	BuildsValue bool
 	// ReturnsSingleColumn makes the result one column in FROM, even if it is a record.

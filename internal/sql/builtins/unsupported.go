@@ -12,7 +12,7 @@ var unsupportedFunctions = regexp.MustCompile("^(" + strings.Join(strings.Fields
 	(int4|int8|num|ts|tstz|date)multirange multirange range_(intersect_)?agg
 	point box circle line lseg path polygon xml\w+ xpath\w* \w+_to_xml\w*
 	lo_(close|create?|export|from_bytea|get|import|lseek\d*|open|put|tell\d*|truncate\d*|unlink) loread lowrite
-	_pg_(char_\w+_length|datetime_precision|index_position|interval_type|numeric_\w+|truetyp\w+)
+	_pg_(index_position|interval_type)
 	pg_(available|backup|control|copy|create|event_trigger|extension|indexam|last|log|logical|ls|prepared|read|replication|show)_\w+
 	pg_(snapshot|wal|walfile|xact)_\w+ pg_stat_(get_\w+|reset\w*|file|force_next_flush|have_stats) pg_identify_object\w*
 	pg_column_(compression|toast_chunk_id) pg_relation_file(node|path) pg_filenode_relation pg_partition_(root|tree)

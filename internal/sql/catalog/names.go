@@ -74,6 +74,9 @@ func (n Names) IsFunctionVisible(function *Function) bool {
 
 // FormatFunction returns the name of a function.
 func (n Names) FormatFunction(function *Function) string {
+	if function == TimestampTrigger && n.Catalog.FindExtension(function.Name) != nil {
+		return n.FormatExtensionMember(n.Catalog.FindExtension(function.Name), function.Name)
+	}
 	return n.Qualify(function.SchemaOID, function.Name, n.IsFunctionVisible(function))
 }
 

@@ -233,6 +233,7 @@ var AvailableExtensions = []*Extension{
 	{Header{Name: "btree_gist", Comment: "support for indexing common datatypes in GiST"}, "1.7", nil},
 	{Header{OID: types.CITextOID, Name: "citext", Comment: "data type for case-insensitive character strings"}, "1.6", nil},
 	{Header{Name: "fuzzystrmatch", Comment: "determine similarities and distance between strings"}, "1.2", nil},
+	{Header{Name: "moddatetime", Comment: "functions for tracking last modification time"}, "1.0", nil},
 	{Header{Name: "pg_trgm", Comment: "text similarity measurement and index searching based on trigrams"}, "1.6", nil},
 	{Header{Name: "pgcrypto", Comment: "cryptographic functions"}, "1.3", nil},
 	{Header{Name: "unaccent", Comment: "text search dictionary that removes accents"}, "1.1", nil},

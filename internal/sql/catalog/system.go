@@ -44,7 +44,9 @@ var implicitPublicSchema = &Schema{Header: Header{OID: PublicSchemaOID, Name: Pu
 var (
 	TextSearchTrigger      = newBuiltinTrigger(3752, "tsvector_update_trigger")
 	RedundantUpdateTrigger = newBuiltinTrigger(1291, "suppress_redundant_updates_trigger")
-	BuiltinTriggers        = []*Function{TextSearchTrigger, RedundantUpdateTrigger}
+	// TimestampTrigger belongs to the extension of the same name, and is named with that extension's schema.
+	TimestampTrigger = newBuiltinTrigger(12405, "moddatetime")
+	BuiltinTriggers  = []*Function{TextSearchTrigger, RedundantUpdateTrigger, TimestampTrigger}
 )
 
 func newBuiltinTrigger(oid OID, name string) *Function {

@@ -14,7 +14,7 @@ import (
 
 // unsupportedTypeNames are PostgreSQL's built-in types that package types does not implement.
 var unsupportedTypeNames = strings.Fields(`money macaddr macaddr8 xml
-	point line lseg box path polygon circle cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange cstring event_trigger
+	point line lseg box path polygon circle cid pg_lsn anyrange anycompatiblerange anymultirange anycompatiblemultirange event_trigger
 	int4multirange int8multirange nummultirange tsmultirange tstzmultirange datemultirange`)
 
 // GetDefiningOID returns the OID of the Enum or Table that defines t or its element type, or 0 for a built-in type.

@@ -8,7 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -107,16 +106,10 @@ func (e *executor) resolveCollation(names []*pg.Node, valueType *types.Type) (st
 		return "", sqlstate.Errorf(sqlstate.DatatypeMismatch, "collations are not supported by type %s", valueType)
 	case name == catalog.DefaultCollation && valueType.GetDeclaredCollation().IsDefault():
 		return "", nil
+	case collation.Lookup(name).IsLinguistic():
+		return name, e.checkVersion7("collation " + name)
 	}
-	return name, e.checkCollationActive(name)
-}
-
-// checkCollationActive keeps a collation that the previous release lacks out of the catalog until the upgrade is final.
-func (e *executor) checkCollationActive(name string) error {
-	if collation.Lookup(name).IsLinguistic() && !e.host.IsVersionActive(clusterconfig.CollationVersion) {
-		return sqlstate.Unsupportedf(`storing collation "%s" before the cluster's upgrade is finalized`, name)
-	}
-	return nil
+	return name, nil
 }
 
 // defineColumn adds a column with its default, identity and nullability. It returns the column's other constraints

@@ -5,6 +5,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/sql/binder"
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
@@ -15,14 +16,23 @@ import (
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/table"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // getFormatter returns the formatter that binds under the session's search path and prints stored text.
 func (e *executor) getFormatter() *deparse.Formatter {
 	formatter := pgcatalog.NewFormatter(e.Environment, deparse.StyleStored)
 	formatter.Output.SearchPath, formatter.Input.Meter = catalog.StoredSearchPath, e.Meter
-	formatter.Input.CheckCollation = e.checkCollationActive
+	formatter.Input.CheckVersion7 = e.checkVersion7
 	return formatter
+}
+
+// checkVersion7 keeps a feature that the previous release lacks out of the catalog until the upgrade is final.
+func (e *executor) checkVersion7(feature string) error {
+	if !e.host.IsVersionActive(clusterconfig.CollationVersion) {
+		return sqlstate.Unsupportedf("storing %s before the cluster's upgrade is finalized", feature)
+	}
+	return nil
 }
 
 // useStoredSearchPath makes the executor bind stored text until the returned function is called.

@@ -17,6 +17,9 @@ func (e *executor) createExtension(statement *pg.CreateExtensionStmt) error {
 		return sqlstate.Errorf(sqlstate.FeatureNotSupported, `extension "%s" is not available`, name).
 			WithHint("The view pg_available_extensions lists the supported extensions.")
 	}
+	if err := e.checkVersion7("extension " + name); err != nil && name == catalog.TimestampTrigger.Name {
+		return err
+	}
 	options, err := collectOptions(statement.Options)
 	if err != nil {
 		return err

@@ -119,6 +119,9 @@ func formatSettingValue(clause *pg.VariableSetStmt) string {
 
 // checkFunctionBody reports the errors of a function's body under the search_path of its calls, unless check_function_bodies is off.
 func (e *executor) checkFunctionBody(function *catalog.Function) error {
+	if function.ReturnType.Is(types.CString) || slices.ContainsFunc(function.Parameters, func(parameter catalog.Parameter) bool { return parameter.Type.Is(types.CString) }) {
+		return newFunctionDefinitionError("functions cannot accept or return type cstring")
+	}
 	if function.ReturnType.Is(types.Trigger) {
 		if function.Language == catalog.LanguageSQL {
 			return newFunctionDefinitionError("SQL functions cannot return type trigger")

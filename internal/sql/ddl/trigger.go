@@ -61,15 +61,23 @@ func (e *executor) createTrigger(statement *pg.CreateTrigStmt) error {
 			return err
 		}
 	}
+	if function == catalog.TimestampTrigger {
+		trigger.Dependencies = mergeDependencies(trigger.Dependencies, []catalog.Dependency{{OID: e.Catalog.FindExtension(function.Name).OID}})
+	}
 	return e.editTable(table, func(t *tableEditor) error { return t.addTrigger(trigger, statement.Replace) })
 }
 
 func (e *executor) resolveTriggerFunction(names []*pg.Node) (*catalog.Function, error) {
 	name := strings.TrimPrefix(strings.Join(catalog.GetStrings(names), "."), catalog.SystemSchemaName+".")
 	for _, function := range catalog.BuiltinTriggers {
-		if function.Name == name {
+		if function.Name == name && function != catalog.TimestampTrigger {
 			return function, nil
 		}
+	}
+	schemaName, name, err := catalog.SplitName(names)
+	if extension := e.Catalog.FindExtension(name); err == nil && extension != nil && name == catalog.TimestampTrigger.Name &&
+		slices.Contains(e.Catalog.GetSearchedSchemas(e.SearchPath, schemaName), e.Catalog.GetSchema(extension.SchemaOID)) {
+		return catalog.TimestampTrigger, nil
 	}
 	return e.resolveFunction(pg.ObjectType_OBJECT_FUNCTION, &pg.ObjectWithArgs{Objname: names})
 }

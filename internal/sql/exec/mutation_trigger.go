@@ -106,8 +106,11 @@ func (w *tableWriter) fireTriggers(event triggerEvent) (bool, error) {
 
 // callBuiltinTrigger returns false if the function of trigger suppresses the change.
 func (w *tableWriter) callBuiltinTrigger(trigger *plan.Trigger, event *triggerEvent) (bool, error) {
-	if trigger.Function == catalog.TextSearchTrigger {
+	switch trigger.Function {
+	case catalog.TextSearchTrigger:
 		return true, w.updateSearchVector(trigger.Arguments, event)
+	case catalog.TimestampTrigger:
+		return true, w.updateTimestamp(trigger.Arguments, event)
 	}
 	if event.timing != beforeRow || event.event != catalog.TriggerOnUpdate {
 		return false, sqlstate.Errorf(sqlstate.TriggerProtocolViolated, "%s: must be called before update for each row", trigger.Function.Name)

@@ -36,6 +36,8 @@ func getRegistry() *registry {
 		functions.defineStorageFunctions()
 		functions.defineMetadataFunctions()
 		functions.defineActivityFunctions()
+		functions.defineStandardFunctions()
+		functions.defineTextConversions()
 	})
 	return &functions
 }

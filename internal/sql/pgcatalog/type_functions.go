@@ -2,10 +2,12 @@ package pgcatalog
 
 import (
 	_ "embed"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
 
+	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -13,11 +15,11 @@ import (
 //go:embed type_functions.txt
 var typeFunctionsText string
 
-// typeFunctionSet describes the input, output, receive and send functions of types. They cannot be called; drivers
+// typeFunctionSet describes the input, output, receive and send functions of types. Drivers
 // choose a type's codec by their names.
 type typeFunctionSet struct {
 	// names and signatures spell the functions as regproc and regprocedure do. Signatures are matched as text, because
-	// the types cstring and internal are absent.
+	// the type internal is absent.
 	names, signatures []catalog.NamedOID
 	oidByName         map[string]catalog.OID
 	// typeOIDs has the result type of each function, followed by its argument types.
@@ -70,6 +72,25 @@ func findTypeFunction(t *types.Type, suffix string) catalog.OID {
 	}
 	oidByName := getTypeFunctions().oidByName
 	return max(oidByName[prefix+suffix], oidByName[prefix+"_"+suffix])
+}
+
+// defineTextConversions makes the output function of each scalar type callable, and its input function unless that takes a modifier.
+func (r *registry) defineTextConversions() {
+	set := getTypeFunctions()
+	for _, named := range set.names {
+		signature := mapSlice(set.typeOIDs[named.OID], types.LookupOID)
+		isScalar := func(t *types.Type) bool {
+			return t != nil && t.Category != types.CategoryPseudo && !slices.Contains([]*types.Type{types.Unknown, types.NodeTree, types.XID}, t)
+		}
+		if len(signature) != 2 || !slices.Contains(signature, types.CString) || !slices.ContainsFunc(signature, isScalar) {
+			continue
+		}
+		cast := builtins.NewTextConversion(signature[1], signature[0])
+		r.byName[named.Name] = append(r.byName[named.Name], &builtins.Function{
+			OID: named.OID, Name: named.Name, Result: signature[0], Parameters: signature[1:], Volatility: cast.Volatility, NeedsVersion7: true,
+			Implementation: builtins.Implementation{Unary: cast.Eval},
+		})
+	}
 }
 
 // listTypeFunctions adds the functions to pg_proc.

@@ -38,8 +38,8 @@ type Options struct {
 	IsCursor bool
 	// LookupSystemFunctions, if set, returns further functions of pg_catalog with the given name.
 	LookupSystemFunctions func(name string) []*builtins.Function
-	// CheckCollation, if set, can reject the name in a COLLATE clause.
-	CheckCollation func(name string) error
+	// CheckVersion7, if set, can reject each feature that a node of cluster version 6 lacks.
+	CheckVersion7 func(feature string) error
 	// ResolveVariable, if set, is tried for every column reference, with the parts of its dotted name.
 	ResolveVariable func(names []string) (Variable, bool)
 	// ResultTypes, if set, are the types to which the result columns are coerced, as in an assignment, where a cast

@@ -49,7 +49,7 @@ func TestCollatedIndexesServeOrdersAndRanges(t *testing.T) {
 	require.Contains(t, connection.Run("EXPLAIN (FORMAT JSON) SELECT word FROM words WHERE word LIKE 'b%'"), "patterns")
 }
 
-func TestLinguisticCollationsAreNotStoredBeforeFinalization(t *testing.T) {
+func TestNewFeaturesAreNotStoredBeforeFinalization(t *testing.T) {
 	settings := clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.CollationVersion - 1))
 	node := StartNodeWithOptions(t, storagetest.NewCluster(t), sql.Options{ClusterSettings: settings}, pgwire.Options{})
 	connection := Connect(t, node.CreateDatabase("app"))
@@ -59,6 +59,7 @@ func TestLinguisticCollationsAreNotStoredBeforeFinalization(t *testing.T) {
 		`CREATE INDEX ON words (lower(word COLLATE "en_US"))`, `ALTER TABLE words ALTER word TYPE text COLLATE "en_US"`,
 		`ALTER TABLE words ADD CHECK (word < 'b' COLLATE "en_US")`, `CREATE VIEW sorted AS SELECT word FROM words ORDER BY word COLLATE "en_US"`,
 		`CREATE TABLE other AS SELECT word COLLATE "en_US" FROM words`, `CREATE FUNCTION is_less() RETURNS bool RETURN 'a' < 'B' COLLATE "en_US"`,
+		`ALTER TABLE words ADD id uuid DEFAULT uuid_in(md5('')::cstring)`, `CREATE VIEW settings AS SELECT name FROM pg_show_all_settings()`, `CREATE EXTENSION moddatetime`,
 	} {
 		require.Equal(t, "0A000", connection.TryRun(statement), statement)
 	}

@@ -68,6 +68,7 @@ var (
 var (
 	AnyRecord             = define(2249, 2287, "record", "", FamilyRecord, CategoryPseudo, -1)
 	Any                   = define(2276, 0, "any", `"any"`, FamilyPseudo, CategoryPseudo, 4)
+	CString               = define(2275, 0, "cstring", "", FamilyText, CategoryPseudo, -2)
 	AnyArray              = definePseudo(2277, "anyarray", -1)
 	Void                  = definePseudo(2278, "void", 4)
 	Trigger               = definePseudo(2279, "trigger", 4)

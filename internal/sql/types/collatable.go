@@ -11,7 +11,7 @@ func (t *Type) IsCollatable() bool {
 	if t.Element != nil {
 		return t.Element.IsCollatable()
 	}
-	return t.Family == FamilyBPChar || t.Family == FamilyCIText || t.Family == FamilyText && !t.Is(Unknown)
+	return t.Family == FamilyBPChar || t.Family == FamilyCIText || t.Family == FamilyText && !t.Is(Unknown) && !t.Is(CString)
 }
 
 // GetDeclaredCollation returns the collation that t has without WithCollation, or Unspecified if it is not collatable.
