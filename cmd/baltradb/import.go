@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -22,27 +23,34 @@ import (
 const importProgressInterval = 2 * time.Second
 
 type importCommand struct {
-	Name             string   `arg:"" optional:"" help:"Name of the new database."`
-	From             string   `placeholder:"URL" help:"Connection URI of the PostgreSQL database."`
-	Manifest         string   `placeholder:"FILE" help:"Import many databases. Each line has a name and a connection URI."`
-	StateFile        string   `placeholder:"FILE" help:"Progress and new connection URIs; a repeated command resumes from it. Default: the name or the manifest's base name, with .import.jsonl."`
-	Jobs             int      `default:"16" help:"Databases that are copied at once. Each uses two connections to its source."`
-	DryRun           bool     `help:"Report the differences and try the schema, but import nothing."`
-	Strict           bool     `help:"Refuse a database that would behave differently."`
-	ExcludeExtension []string `placeholder:"NAME" help:"Extensions to omit, such as pg_stat_statements."`
-	PgDump           string   `default:"pg_dump" placeholder:"PROGRAM" help:"The pg_dump that reads the schemas. It must be as new as the source."`
+	Name             string          `arg:"" optional:"" help:"Name of the new database."`
+	From             string          `placeholder:"URL" help:"Connection URI of the PostgreSQL database."`
+	Manifest         string          `placeholder:"FILE" help:"Import many databases. Each line has a name and a connection URI."`
+	StateFile        string          `placeholder:"FILE" help:"Progress and new connection URIs; a repeated command resumes from it. Default: the name or the manifest's base name, with .import.jsonl."`
+	Jobs             int             `default:"16" help:"Databases that are copied at once. Each uses two connections to its source."`
+	DryRun           bool            `help:"Report what would fail or differ. It copies into a temporary database, and leaves the source unchanged."`
+	FreezeSource     bool            `help:"Make the source read-only and end its sessions, so that no write is lost. It stays read-only unless its import fails."`
+	Allow            []pgimport.Kind `placeholder:"KIND" help:"Accept these kinds of differences. The kind all stands for those that lose no write."`
+	Recheck          bool            `help:"Fail each database that is already imported if its source has changed since."`
+	ExcludeExtension []string        `placeholder:"NAME" help:"Extensions to omit, such as pg_stat_statements."`
+	PgDump           string          `default:"pg_dump" placeholder:"PROGRAM" help:"The pg_dump that reads the schemas. It must be as new as the source."`
 	settingsFlags
 	clientFlags
 }
 
 type importResult struct {
 	pgimport.Record
-	// Outcome is "imported", "already imported", "importable", "failed" or "not started".
+	// Outcome is "imported", "already imported", "importable", "refused", "failed" or "not started".
 	Outcome string `json:"outcome"`
 	Error   string `json:"error,omitempty"`
 }
 
 func (c *importCommand) listJobs() ([]pgimport.Job, error) {
+	for _, kind := range c.Allow {
+		if !slices.Contains(pgimport.Kinds, kind) {
+			return nil, fmt.Errorf("--allow is %q, expected some of %v", kind, pgimport.Kinds)
+		}
+	}
 	switch {
 	case c.Jobs < 1:
 		return nil, fmt.Errorf("--jobs is %d, expected at least 1", c.Jobs)
@@ -60,6 +68,9 @@ func (c *importCommand) listJobs() ([]pgimport.Job, error) {
 	}
 	defer file.Close()
 	jobs, err := pgimport.ReadManifest(file)
+	if err == nil && c.FreezeSource {
+		err = pgimport.CheckDistinctSources(jobs)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("--manifest %s: %w", c.Manifest, err)
 	}
@@ -87,28 +98,25 @@ func (c *importCommand) Run(ctx context.Context, client *adminapi.Client) error 
 		return fmt.Errorf("--pg-dump: %w; install PostgreSQL's client programs", err)
 	}
 	importer := &pgimport.Importer{Client: client, Options: pgimport.Options{
-		Settings: c.makeSettings(), DumpProgram: c.PgDump, ExcludedExtensions: c.ExcludeExtension, IsStrict: c.Strict,
-		ReportDifferences: func(name string, differences []string) {
-			for _, difference := range differences {
-				printImportMessage(name, "difference", difference)
-			}
-		},
+		Settings: c.makeSettings(), DumpProgram: c.PgDump, ExcludedExtensions: c.ExcludeExtension, AllowedKinds: c.Allow,
+		FreezesSource: c.FreezeSource, IsDryRun: c.DryRun, RechecksSource: c.Recheck,
 	}}
-	if !c.DryRun {
-		if importer.StateFile, err = pgimport.OpenStateFile(cmp.Or(c.StateFile, cmp.Or(c.Name, filepath.Base(c.Manifest))+".import.jsonl")); err != nil {
-			return err
-		}
-		defer importer.StateFile.Close()
+	if importer.StateFile, err = pgimport.OpenStateFile(cmp.Or(c.StateFile, cmp.Or(c.Name, filepath.Base(c.Manifest))+".import.jsonl")); err != nil {
+		return err
+	}
+	defer importer.StateFile.Close()
+	if err := importer.DeleteAbandonedDryRuns(ctx); err != nil {
+		return err
 	}
 	results, failedCount := c.runJobs(ctx, importer, jobs)
-	rows := [][]any{{"NAME", "OUTCOME", "TABLES", "ROWS", "DIFFERENCES", "CONNECTION URI"}}
+	rows := [][]any{{"NAME", "OUTCOME", "TABLES", "ROWS", "COLLATION", "DIFFERENCES", "CONNECTION URI"}}
 	for _, result := range results {
-		rows = append(rows, []any{result.Name, result.Outcome, result.TableCount, result.RowCount, len(result.Differences), result.ConnectionURI})
+		rows = append(rows, []any{result.Name, result.Outcome, result.TableCount, result.RowCount, result.Collation, len(result.Differences), result.ConnectionURI})
 	}
 	if err := cmp.Or(c.printResult(map[string]any{"databases": results}, rows), ctx.Err()); err != nil || failedCount == 0 {
 		return err
 	}
-	return fmt.Errorf("%d of %d databases failed", failedCount, len(jobs))
+	return fmt.Errorf("%d of %d databases failed or were refused", failedCount, len(jobs))
 }
 
 // runJobs returns the results in the order of jobs, and prints the progress meanwhile.
@@ -136,29 +144,31 @@ func (c *importCommand) runJobs(ctx context.Context, importer *pgimport.Importer
 		case <-done:
 			return results, failedJobs.Load()
 		case <-time.After(importProgressInterval):
-			fmt.Fprintf(os.Stderr, "%v: %d of %d databases finished, %d failed, %d rows copied\n",
-				time.Since(start).Round(time.Second), finishedJobs.Load(), len(jobs), failedJobs.Load(), importer.CopiedRowCount.Load())
+			fmt.Fprintf(os.Stderr, "%v: %d of %d databases finished, %d failed or refused; %d rows and %s copied\n", time.Since(start).Round(time.Second),
+				finishedJobs.Load(), len(jobs), failedJobs.Load(), importer.CopiedRowCount.Load(), formatSize(importer.CopiedSize.Load()))
 		}
 	}
 }
 
-func (c *importCommand) runJob(ctx context.Context, importer *pgimport.Importer, job pgimport.Job) (result importResult) {
-	var wasComplete bool
-	var err error
-	switch {
-	case ctx.Err() != nil:
+func (c *importCommand) runJob(ctx context.Context, importer *pgimport.Importer, job pgimport.Job) importResult {
+	if ctx.Err() != nil {
 		return importResult{Record: pgimport.Record{Name: job.Name}, Outcome: "not started"}
+	}
+	record, wasComplete, err := importer.RunJob(ctx, job)
+	if wasComplete && err == nil {
+		return importResult{Record: record, Outcome: "already imported"}
+	}
+	for _, difference := range record.Differences {
+		printImportMessage(job.Name, "difference ("+string(difference.Kind)+")", difference.Message)
+	}
+	failed := pgimport.Record{Name: job.Name, Source: record.Source, Collation: record.Collation, Differences: record.Differences}
+	switch _, isRefused := errors.AsType[*pgimport.RefusalError](err); {
+	case isRefused:
+		return importResult{Record: failed, Outcome: "refused", Error: err.Error()}
+	case err != nil:
+		return importResult{Record: failed, Outcome: "failed", Error: err.Error()}
 	case c.DryRun:
-		result.Outcome = "importable"
-		result.Record, err = importer.CheckDatabase(ctx, job)
-	default:
-		result.Outcome = "imported"
-		result.Record, wasComplete, err = importer.ImportDatabase(ctx, job)
+		return importResult{Record: record, Outcome: "importable"}
 	}
-	if err != nil {
-		return importResult{Record: pgimport.Record{Name: job.Name, Source: result.Source, Differences: result.Differences}, Outcome: "failed", Error: err.Error()}
-	} else if wasComplete {
-		result.Outcome = "already imported"
-	}
-	return result
+	return importResult{Record: record, Outcome: "imported"}
 }

@@ -4,7 +4,6 @@ package pgimport
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -12,18 +11,23 @@ import (
 	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"github.com/baltra/baltradb/internal/admin/adminapi"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 const (
-	maxAttemptCount = 5
+	maxAttemptCount = 7
 	firstRetryDelay = 500 * time.Millisecond
 	cleanupTimeout  = 10 * time.Second
+	// dryRunPrefix starts the name of each temporary database.
+	dryRunPrefix = "import-dry-run-"
+	// maxEmptySize exceeds the record of a default collation, and is below that of any table.
+	maxEmptySize = 48
 )
 
 // Options apply to every job of an Importer.
@@ -32,20 +36,21 @@ type Options struct {
 	Settings           adminapi.DatabaseSettings
 	DumpProgram        string
 	ExcludedExtensions []string
-	// IsStrict fails a job that has differences.
-	IsStrict bool
-	// ReportDifferences is called, possibly concurrently, before a job copies any row.
-	ReportDifferences func(name string, differences []string)
+	AllowedKinds       []Kind
+	// FreezesSource makes each source read-only before its copy. It stays so unless the job fails.
+	FreezesSource bool
+	// IsDryRun copies into a temporary database, and leaves the source unchanged.
+	IsDryRun bool
+	// RechecksSource fails a job that is complete if its source has changed since.
+	RechecksSource bool
 }
 
 // An Importer runs jobs. It is safe for concurrent use with distinct names.
 type Importer struct {
 	Options
-	Client *adminapi.Client
-	// StateFile is needed only by ImportDatabase.
+	Progress
+	Client    *adminapi.Client
 	StateFile *StateFile
-	// CopiedRowCount includes the rows of failed attempts.
-	CopiedRowCount atomic.Int64
 }
 
 // isTransient reports whether err stems from a failed or overloaded server, so that another attempt can succeed.
@@ -57,13 +62,10 @@ func isTransient(err error) bool {
 	return isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, pgconn.ErrConnClosed) || adminapi.HasStatus(err, http.StatusServiceUnavailable)
 }
 
-// ImportDatabase runs job, or continues it from the state file. It reports whether an earlier run had completed it.
-func (i *Importer) ImportDatabase(ctx context.Context, job Job) (record Record, wasComplete bool, err error) {
-	wasComplete = i.StateFile.getRecord(job.Name).State == StateImported
+// RunJob runs job, or continues it from the state file. It reports whether an earlier run had completed it.
+func (i *Importer) RunJob(ctx context.Context, job Job) (record Record, wasComplete bool, err error) {
 	for attempt := 1; ; attempt++ {
-		var isCopied bool
-		record, isCopied, err = i.attemptImport(ctx, job)
-		wasComplete = wasComplete && !isCopied
+		record, wasComplete, err = i.attemptJob(ctx, job)
 		if !isTransient(err) || attempt == maxAttemptCount || ctx.Err() != nil {
 			break
 		}
@@ -72,16 +74,63 @@ func (i *Importer) ImportDatabase(ctx context.Context, job Job) (record Record, 
 		case <-time.After(firstRetryDelay << (attempt - 1)):
 		}
 	}
-	if state := i.StateFile.getRecord(job.Name).State; err != nil && (state == StateCreating || state == StateLoading) {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-		defer cancel()
-		if _, cleanupError := i.resolveTarget(ctx, job); isTransient(cleanupError) {
-			err = fmt.Errorf("%w; a suspended partial copy may remain until the next run", err)
-		} else if cleanupError == nil {
-			err = errors.Join(err, i.StateFile.saveState(&Record{Name: job.Name, Source: job.getSourceAddress()}, StateFailed))
+	if i.IsDryRun {
+		record.ID, record.ConnectionURI = "", ""
+		return record, wasComplete, errors.Join(err, i.undoJob(ctx, i.getTargetJob(job)))
+	} else if err != nil {
+		return record, false, errors.Join(err, i.undoJob(ctx, job))
+	}
+	return record, wasComplete, nil
+}
+
+// getTargetJob returns job with the name of the database that it fills.
+func (i *Importer) getTargetJob(job Job) Job {
+	if i.IsDryRun {
+		job.Name = fmt.Sprintf("%s%016x", dryRunPrefix, xxhash.Sum64String(job.Name))
+	}
+	return job
+}
+
+// DeleteAbandonedDryRuns deletes the temporary databases of a killed process. It precedes all jobs.
+func (i *Importer) DeleteAbandonedDryRuns(ctx context.Context) (err error) {
+	for _, record := range i.StateFile.listRecords(func(record Record) bool {
+		return strings.HasPrefix(record.Name, dryRunPrefix) && record.State != StateFailed
+	}) {
+		err = errors.Join(err, i.undoJob(ctx, Job{Name: record.Name}))
+	}
+	return err
+}
+
+// undoJob deletes the partial copy of job, and makes its source writable again. It leaves a verified copy and its source alone.
+func (i *Importer) undoJob(ctx context.Context, job Job) error {
+	record := i.StateFile.getRecord(job.Name)
+	if record.State == "" || record.State == StateVerified || record.State == StateImported {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
+	var failures []error
+	next := record
+	if record.FrozenDatabase != "" && job.source != nil && record.Source == job.getSourceAddress() {
+		if err := unfreezeSource(ctx, job, record.FrozenDatabase); err != nil {
+			failures = append(failures, fmt.Errorf("the source may stay read-only until the next run: %w", err))
+		} else {
+			next.FrozenDatabase = ""
 		}
 	}
-	return record, wasComplete && err == nil, err
+	if record.State == StateFreezing {
+		next.State = StateFailed
+	} else if record.State != StateFailed {
+		if _, err := i.resolveTarget(ctx, job); err == nil {
+			next = Record{Name: record.Name, State: StateFailed, Source: record.Source, FrozenDatabase: next.FrozenDatabase}
+		} else if isTransient(err) {
+			failures = append(failures, fmt.Errorf("suspended partial copy %s may remain until the next run: %w", job.Name, err))
+		}
+	}
+	if next.State != record.State || next.FrozenDatabase != record.FrozenDatabase {
+		failures = append(failures, i.StateFile.saveState(&next, next.State))
+	}
+	return errors.Join(failures...)
 }
 
 // resolveTarget deletes the target if it is a partial copy. It returns the target's record if it is a verified copy, the
@@ -94,8 +143,10 @@ func (i *Importer) resolveTarget(ctx context.Context, job Job) (Record, error) {
 		return Record{}, err
 	}
 	switch record := i.StateFile.getRecord(job.Name); {
+	case i.IsDryRun && !strings.HasPrefix(job.Name, dryRunPrefix) && (record.State == StateCreating || record.State == StateLoading):
+		return Record{}, nil
 	// The response to the creation was lost, so the ID is unknown. The deletion of an empty database loses no data.
-	case record.State == StateCreating && database.Suspended && database.Usage.StorageBytes == 0:
+	case record.State == StateCreating && database.Suspended && database.Usage.StorageBytes <= maxEmptySize:
 		return Record{}, i.Client.DeleteDatabase(ctx, job.Name)
 	case record.ID != database.ID:
 		return Record{}, fmt.Errorf("database %s exists, and state file %s has no record of it", job.Name, i.StateFile.file.Name())
@@ -110,41 +161,46 @@ func (i *Importer) resolveTarget(ctx context.Context, job Job) (Record, error) {
 	}
 }
 
-func (i *Importer) attemptImport(ctx context.Context, job Job) (record Record, isCopied bool, err error) {
-	if record, err = i.resolveTarget(ctx, job); err != nil || record.State == StateImported {
+func (i *Importer) attemptJob(ctx context.Context, job Job) (record Record, wasComplete bool, err error) {
+	if record, err = i.resolveTarget(ctx, job); err != nil {
 		return record, false, err
+	}
+	// A source that is not frozen can have changed while the import was stopped.
+	if record.State == StateVerified && !i.isAllowed(KindChangedSource) || record.State == StateImported && i.RechecksSource {
+		if err := checkSourceUnchanged(ctx, job, record); err != nil {
+			return record, false, err
+		}
+	}
+	if record.State == StateImported || record.State == StateVerified && i.IsDryRun {
+		return record, record.State == StateImported, nil
 	}
 	if record.State != StateVerified {
 		record = Record{Name: job.Name, Source: job.getSourceAddress()}
-		if err := i.copyDatabase(ctx, job, &record, false); err != nil {
-			return record, true, err
+		if err := i.copyDatabase(ctx, job, &record); err != nil || i.IsDryRun {
+			return record, false, err
 		}
 		if err := i.StateFile.saveState(&record, StateVerified); err != nil {
-			return record, true, err
+			return record, false, err
 		}
 	}
 	if err := i.Client.DeleteOperatorLogin(ctx, job.Name); err != nil {
-		return record, true, err
+		return record, false, err
 	}
 	isSuspended := i.Settings.Suspended != nil && *i.Settings.Suspended
 	if _, err := i.Client.UpdateDatabase(ctx, job.Name, adminapi.DatabaseSettings{Suspended: &isSuspended, DeleteProtection: i.Settings.DeleteProtection}); err != nil {
-		return record, true, err
+		return record, false, err
 	}
-	return record, true, i.StateFile.saveState(&record, StateImported)
-}
-
-// CheckDatabase reports the differences of job, and tries its schema in a temporary database. It copies no row.
-func (i *Importer) CheckDatabase(ctx context.Context, job Job) (Record, error) {
-	record := Record{Name: job.Name, Source: job.getSourceAddress()}
-	return record, i.copyDatabase(ctx, job, &record, true)
+	return record, false, i.StateFile.saveState(&record, StateImported)
 }
 
 // createTarget creates the suspended database of record.
-func (i *Importer) createTarget(ctx context.Context, record *Record, settings adminapi.DatabaseSettings) error {
+func (i *Importer) createTarget(ctx context.Context, record *Record) error {
 	if err := i.StateFile.saveState(record, StateCreating); err != nil {
 		return err
 	}
-	database, err := i.Client.CreateDatabase(ctx, record.Name, settings)
+	request := adminapi.CreateDatabaseRequest{Name: record.Name, DatabaseSettings: i.Settings, Collation: record.Collation}
+	request.Suspended, request.DeleteProtection = new(true), nil
+	database, err := i.Client.SendCreateRequest(ctx, request)
 	if adminapi.HasStatus(err, http.StatusConflict) {
 		return errors.Join(err, i.StateFile.saveState(record, StateFailed))
 	} else if err != nil {
@@ -154,39 +210,54 @@ func (i *Importer) createTarget(ctx context.Context, record *Record, settings ad
 	return i.StateFile.saveState(record, StateLoading)
 }
 
-func (i *Importer) copyDatabase(ctx context.Context, job Job, record *Record, isDryRun bool) (err error) {
+// prepareSource freezes the source if that is requested. record inherits the freeze of an earlier attempt.
+func (i *Importer) prepareSource(ctx context.Context, connection *pgconn.PgConn, record *Record) (err error) {
+	earlier := i.StateFile.getRecord(record.Name)
+	switch {
+	case earlier.FrozenDatabase == "" || earlier.State == StateImported || i.IsDryRun:
+	case earlier.Source != record.Source:
+		return fmt.Errorf("an earlier run has made %s read-only; repeat the import from that source", earlier.Source)
+	default:
+		record.FrozenDatabase = earlier.FrozenDatabase
+	}
+	if i.FreezesSource && i.IsDryRun {
+		_, err = readFreezeState(ctx, connection)
+	} else if i.FreezesSource {
+		err = i.freezeSource(ctx, connection, record)
+	}
+	return err
+}
+
+func (i *Importer) copyDatabase(ctx context.Context, job Job, record *Record) error {
 	sourceConnection, err := connect(ctx, job.source.String())
 	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
 	defer sourceConnection.Close(ctx)
-	l := loader{name: job.Name}
-	if l.source, err = readSource(ctx, sourceConnection, job.Name); err != nil {
+	l := loader{Importer: i, targetName: i.getTargetJob(job).Name, record: record}
+	if err = i.prepareSource(ctx, sourceConnection, record); err == nil {
+		l.source, err = readSource(ctx, sourceConnection, job.Name)
+	}
+	if err != nil {
 		return fmt.Errorf("source: %w", err)
 	}
 	if l.schema, err = dumpSchema(ctx, job, l.source, i.Options); err != nil {
 		return err
 	}
+	order, _ := chooseOrder(l.source.SortedProbes)
+	record.TableCount, record.Collation = len(l.source.Tables), collation.Locales[order]
 
-	settings := i.Settings
-	settings.Suspended, settings.DeleteProtection = new(true), nil
-	if isDryRun {
-		l.name = "import-check-" + strings.ToLower(rand.Text())
-		defer func() {
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
-			defer cancel()
-			if deleteError := i.Client.DeleteDatabase(ctx, l.name); deleteError != nil && !adminapi.HasStatus(deleteError, http.StatusNotFound) {
-				err = errors.Join(err, fmt.Errorf("deleting %s: %w", l.name, deleteError))
-			}
-		}()
-		_, err = i.Client.CreateDatabase(ctx, l.name, settings)
-	} else {
-		err = i.createTarget(ctx, record, settings)
+	targetRecord := record
+	if i.IsDryRun {
+		targetRecord = &Record{Name: l.targetName, Source: record.Source, Collation: record.Collation}
+		if _, err := i.resolveTarget(ctx, i.getTargetJob(job)); err != nil {
+			return err
+		}
 	}
-	if err != nil {
+	if err := i.createTarget(ctx, targetRecord); err != nil {
 		return err
 	}
-	login, err := i.Client.CreateOperatorLogin(ctx, l.name)
+	login, err := i.Client.CreateOperatorLogin(ctx, l.targetName)
 	if err != nil {
 		return err
 	}
@@ -194,39 +265,7 @@ func (i *Importer) copyDatabase(ctx context.Context, job Job, record *Record, is
 		return err
 	}
 	defer l.target.Close(ctx)
-	return i.loadDatabase(ctx, &l, record, isDryRun)
-}
-
-func (i *Importer) loadDatabase(ctx context.Context, l *loader, record *Record, isDryRun bool) error {
-	roleStatements, roleDifferences := l.source.makeRoleStatements(record.Name)
-	if err := l.executeStatements(ctx, slices.Concat([]string{sessionSetup}, roleStatements)); err != nil {
-		return err
-	}
-	settingStatements, settingDifferences, err := l.planSettings(ctx)
-	if err != nil {
-		return err
-	}
-	record.TableCount, record.Differences = len(l.source.Tables), slices.Concat(l.source.listDifferences(), roleDifferences, settingDifferences)
-	i.ReportDifferences(record.Name, record.Differences)
-	if i.IsStrict && len(record.Differences) > 0 {
-		return fmt.Errorf("--strict refuses the %d differences", len(record.Differences))
-	}
-	if err := l.executeStatements(ctx, l.schema.beforeRows); err != nil {
-		return err
-	}
-	if isDryRun || l.source.Size >= minRehearsalSize {
-		if err := l.rehearseSchema(ctx); err != nil || isDryRun {
-			return err
-		}
-	}
-	if record.RowCount, err = l.loadRows(ctx, func(rowCount int64) { i.CopiedRowCount.Add(rowCount) }); err != nil {
-		return err
-	}
-	// Each has its own transaction, which ends the effect of its value on this session.
-	for _, statement := range settingStatements {
-		if err := execute(ctx, l.target, statement); err != nil {
-			return err
-		}
-	}
-	return nil
+	err = l.loadDatabase(ctx)
+	record.Differences = l.differences
+	return err
 }

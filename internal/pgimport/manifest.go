@@ -28,6 +28,9 @@ func NewJob(name, sourceURI string) (Job, error) {
 	if !tenant.IsValidName(name) {
 		return Job{}, errors.New("the database name does not match [a-z0-9_][a-z0-9_-]{0,62}")
 	}
+	if strings.HasPrefix(name, dryRunPrefix) {
+		return Job{}, fmt.Errorf("names that start with %s are reserved for dry runs", dryRunPrefix)
+	}
 	source, err := url.Parse(sourceURI)
 	if err != nil || strings.Contains(sourceURI, "#") || !strings.HasPrefix(sourceURI, "postgres://") && !strings.HasPrefix(sourceURI, "postgresql://") {
 		return Job{}, fmt.Errorf("the source of %s is not a URI of the form postgres://USER:PASSWORD@HOST:PORT/DATABASE; percent-encode special characters", name)
@@ -64,13 +67,27 @@ func (j Job) getSourceAddress() string {
 	return address.String()
 }
 
+// CheckDistinctSources fails if two jobs have the same source, because the failure of one would end the freeze of the other.
+func CheckDistinctSources(jobs []Job) error {
+	names := map[string]string{}
+	for _, job := range jobs {
+		if name, exists := names[job.getSourceAddress()]; exists {
+			return fmt.Errorf("%s and %s have the same source", name, job.Name)
+		}
+		names[job.getSourceAddress()] = job.Name
+	}
+	return nil
+}
+
 var (
 	lineEndPattern       = regexp.MustCompile(`\r\n?|\n`)
-	manifestEntryPattern = regexp.MustCompile(`^"?([^\s,;"]+)"?[\s,;]+"?([^\s"]+)"?$`)
+	manifestEntryPattern = regexp.MustCompile(`^"?([^\s,;|"]+)"?[\s,;|]+"?([^\s"]+)"?$`)
+	// headerPattern matches a line without a URI that has a column of names and one of sources.
+	headerPattern = regexp.MustCompile(`(?i)^[^:]*(name|database|target)[^:]*[\s,;|][^:]*(ur[il]|source|from|connection|dsn)[^:]*$`)
 )
 
-// ReadManifest parses lines of a name and a source URI, separated by white space, a comma or a semicolon. It skips empty
-// lines, comments, and a header row whose first column is "name".
+// ReadManifest parses lines of a name and a source URI, separated by white space, a comma, a semicolon or a vertical bar. It skips
+// empty rows, comments, a header row, and the title above that.
 func ReadManifest(reader io.Reader) ([]Job, error) {
 	decoder := unicode.BOMOverride(unicode.UTF8.NewDecoder())
 	content, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, decoder), maxManifestSize+1))
@@ -81,15 +98,21 @@ func ReadManifest(reader io.Reader) ([]Job, error) {
 	}
 	var jobs []Job
 	lineNumbers := map[string]int{}
-	for lineIndex, line := range lineEndPattern.Split(string(content), -1) {
-		if line = strings.TrimSpace(line); line == "" || line[0] == '#' {
+	lines := lineEndPattern.Split(string(content), -1)
+	for index := 0; index < len(lines) && !strings.Contains(lines[index], "://"); index++ {
+		if headerPattern.MatchString(lines[index]) && !strings.HasPrefix(lines[index], "#") {
+			clear(lines[:index+1])
+		}
+	}
+	for lineIndex, line := range lines {
+		// A spreadsheet writes the separators of empty cells.
+		line = strings.Trim(strings.Join(strings.Fields(line), " "), " ,;|")
+		if strings.Trim(line, ` ,;|"`) == "" || line[0] == '#' {
 			continue
 		}
 		fields := manifestEntryPattern.FindStringSubmatch(line)
 		if fields == nil {
 			return nil, fmt.Errorf("line %d: expected a database name and a source URI", lineIndex+1)
-		} else if len(jobs) == 0 && strings.EqualFold(fields[1], "name") && !strings.Contains(fields[2], ":") {
-			continue
 		}
 		job, err := NewJob(fields[1], fields[2])
 		if err != nil {

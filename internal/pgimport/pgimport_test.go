@@ -8,6 +8,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+
+	"github.com/baltra/baltradb/internal/sql/types/collation"
+	"github.com/baltra/baltradb/internal/tenant"
 )
 
 func TestManifestSpellingsGiveTheSameJobs(t *testing.T) {
@@ -21,6 +24,7 @@ func TestManifestSpellingsGiveTheSameJobs(t *testing.T) {
 		"\ufeffName,URL\r\na,postgres://u:p@h/a\r\n\"b\",\"postgres://h1,h2/b\"\r\n",
 		"# comment\r\r  a;postgres://u:p@h/a \rb\tpostgres://h1,h2/b",
 		utf16,
+		"Apps to move,\n,\nDatabase name | Source URL\na | postgres://u:p@h/a\n\"\",\"\"\nb,postgres://h1,h2/b,,\n",
 	} {
 		actual, err := ReadManifest(strings.NewReader(content))
 		require.NoError(t, err)
@@ -34,6 +38,7 @@ func TestManifestErrorsNameTheLineAndHideThePassword(t *testing.T) {
 		"postgres://u:secret@h/a":            "line 1: expected a database name",
 		"postgres://u:secret@h/a a":          "line 1: the database name does not match",
 		"\na postgres://u:secret%@h/a":       "line 2: the source of a is not a URI",
+		"a pg:/h/a\nb postgres://h/b":        "line 1: the source of a is not a URI",
 		"a postgres://u:1#secret@h/a":        "percent-encode",
 		"a postgres://h/a\na postgres://h/b": "line 2: the name a is also on line 1",
 	} {
@@ -68,4 +73,27 @@ func TestStateFileDropsOnlyATruncatedRecord(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, []byte("a postgres://h/a"), 0o600))
 	_, err := OpenStateFile(path)
 	require.ErrorContains(t, err, "line 1 is not a record")
+}
+
+func FuzzReadManifest(f *testing.F) {
+	f.Add("Title\nname;url\na;postgres://u:p@h/a\n# comment")
+	f.Fuzz(func(t *testing.T, content string) {
+		jobs, err := ReadManifest(strings.NewReader(content))
+		require.Equal(t, err != nil, len(jobs) == 0)
+		for _, job := range jobs {
+			require.True(t, tenant.IsValidName(job.Name), job.Name)
+			require.NotEmpty(t, job.getSourceAddress())
+		}
+	})
+}
+
+// The orders are those of PostgreSQL 17 for a few of the probes.
+func TestOrderIsChosenByBehavior(t *testing.T) {
+	for sorted, expected := range map[string]collation.Order{
+		"A|B|a|a c|ab": collation.CodePoints, "a|A|ab|a c|B": collation.LibcOrder, "a|A|a c|ab|B": collation.ICUOrder,
+	} {
+		order, inversion := chooseOrder(strings.Split(sorted, "|"))
+		require.Equal(t, expected, order)
+		require.Empty(t, inversion)
+	}
 }

@@ -42,8 +42,8 @@ func (s *source) findOwnerLogin(targetName string) (name string) {
 	return name
 }
 
-// makeRoleStatements returns the statements that create the source's roles and memberships, and what they cannot reproduce.
-func (s *source) makeRoleStatements(targetName string) (statements, differences []string) {
+// makeRoleStatements returns the statements that create the source's roles and memberships, and reports what they cannot reproduce.
+func (s *source) makeRoleStatements(targetName string, differences *differenceList) (statements []string) {
 	ownerAliases := s.listOwnerAliases()
 	// The owner inherits only from roles that own objects, and from those that the source grants it, because policies apply by inheritance.
 	inheritedRoles := map[string]bool{}
@@ -54,7 +54,7 @@ func (s *source) makeRoleStatements(targetName string) (statements, differences 
 		case isMemberOwner:
 			inheritedRoles[m.Role] = inheritedRoles[m.Role] || m.Inherits
 		case isRoleOwner || strings.HasPrefix(m.Role, "pg_"):
-			differences = append(differences, fmt.Sprintf("role %s loses its membership in %s", m.Member, m.Role))
+			differences.add(KindRoles, "role %s loses its membership in %s", m.Member, m.Role)
 		default:
 			grants = append(grants, fmt.Sprintf("GRANT %s TO %s WITH ADMIN %t, INHERIT %t, SET %t",
 				quoteIdentifier(m.Role), quoteIdentifier(m.Member), m.IsAdmin, m.Inherits, m.CanSet))
@@ -63,9 +63,9 @@ func (s *source) makeRoleStatements(targetName string) (statements, differences 
 	for _, role := range s.Roles {
 		if role.IsOwnerAlias {
 			if role.Name == targetName && !role.OwnsObjects && len(s.Tables) > 0 {
-				differences = append(differences, fmt.Sprintf("role %s owns no object in the source, and becomes the owner of the database", role.Name))
+				differences.add(KindRoles, "role %s owns no object in the source, and becomes the owner of the database", role.Name)
 			} else if role.Name != targetName && role.HasSchema {
-				differences = append(differences, fmt.Sprintf(`role %s is renamed, so "$user" in search_path no longer finds its schema`, role.Name))
+				differences.add(KindRoles, `role %s is renamed, so "$user" in search_path no longer finds its schema`, role.Name)
 			}
 			continue
 		}
@@ -73,7 +73,7 @@ func (s *source) makeRoleStatements(targetName string) (statements, differences 
 		statement := "CREATE ROLE " + name
 		if role.CanLogin {
 			statement += " LOGIN"
-			differences = append(differences, fmt.Sprintf("role %s has no password until ALTER ROLE sets one", role.Name))
+			differences.add(KindRoles, "role %s has no password until ALTER ROLE sets one", role.Name)
 		}
 		if !role.Inherits {
 			statement += " NOINHERIT"
@@ -87,5 +87,5 @@ func (s *source) makeRoleStatements(targetName string) (statements, differences 
 		statements = append(statements, statement,
 			fmt.Sprintf("GRANT %s TO SESSION_USER WITH INHERIT %t, SET true", name, role.OwnsObjects || inheritedRoles[role.Name]))
 	}
-	return append(statements, grants...), differences
+	return append(statements, grants...)
 }

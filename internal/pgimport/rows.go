@@ -2,10 +2,12 @@ package pgimport
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -36,29 +38,42 @@ func (t table) exportRows(ctx context.Context, connection *pgconn.PgConn, writer
 	return err
 }
 
-// copyRows returns the checksum of the source's rows, and calls addProgress with the row count of each committed batch.
-func (t table) copyRows(ctx context.Context, source, target *pgconn.PgConn, addProgress func(rowCount int64)) (sum checksum, _ error) {
+// Progress counts what the target has committed, also in failed attempts.
+type Progress struct{ CopiedRowCount, CopiedSize atomic.Int64 }
+
+// copyRows returns the checksum of the source's rows. If the target rejects one, source stays usable.
+func (t table) copyRows(ctx context.Context, source, target *pgconn.PgConn, progress *Progress) (sum checksum, _ error) {
 	statement := "COPY " + t.Name + " FROM STDIN"
 	if t.Columns != "" {
 		statement = "COPY " + t.Name + " (" + t.Columns + ") FROM STDIN"
 	}
 	var batch bytes.Buffer
 	flushBatch := func() error {
+		size := batch.Len()
 		tag, err := target.CopyFrom(ctx, &batch, statement)
-		addProgress(tag.RowsAffected())
+		if err == nil {
+			progress.CopiedRowCount.Add(tag.RowsAffected())
+			progress.CopiedSize.Add(int64(size))
+		}
 		return err
 	}
+	var rejection error
 	err := t.exportRows(ctx, source, io.MultiWriter(&sum, writerFunc(func(row []byte) (int, error) {
-		batch.Write(row)
-		if batch.Len() < copyBatchSize {
+		if rejection != nil {
 			return len(row), nil
 		}
-		return len(row), flushBatch()
+		batch.Write(row)
+		if batch.Len() >= copyBatchSize {
+			if rejection = flushBatch(); isTransient(rejection) {
+				return 0, rejection
+			}
+		}
+		return len(row), nil
 	})))
-	if err == nil && batch.Len() > 0 {
+	if err == nil && rejection == nil && batch.Len() > 0 {
 		err = flushBatch()
 	}
-	return sum, err
+	return sum, cmp.Or(rejection, err)
 }
 
 func (t table) verifyRows(ctx context.Context, target *pgconn.PgConn, expected checksum) error {

@@ -21,6 +21,8 @@ type schema struct {
 	afterRows []string
 	// afterVerification can hide rows from the owner.
 	afterVerification []string
+	// functions replaces each function of beforeRows by itself.
+	functions []string
 }
 
 // dumpSchema runs pg_dump in the exported snapshot of source.
@@ -81,6 +83,9 @@ func parseSchema(script string, ownerAliases []string) (parsed schema, _ error) 
 			}
 		}
 		*phase = append(*phase, text)
+		if statement.Stmt.GetCreateFunctionStmt() != nil {
+			parsed.functions = append(parsed.functions, "CREATE OR REPLACE"+strings.TrimPrefix(strings.TrimPrefix(text, "CREATE"), " OR REPLACE"))
+		}
 	}
 	return parsed, nil
 }

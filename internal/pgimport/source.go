@@ -4,8 +4,6 @@ import (
 	"context"
 	_ "embed"
 	"encoding/json"
-	"fmt"
-	"slices"
 	"strings"
 	"time"
 
@@ -27,16 +25,24 @@ var describeSourceQuery string
 type source struct {
 	connection *pgconn.PgConn
 
-	SnapshotID                                                  string
-	Encoding, Collation, CharacterType                          string
+	// SnapshotID exports the snapshot, and Visibility lists the transactions that it sees.
+	SnapshotID, Visibility string
+	// SchemaVersion is the result of describeSchemaQuery.
+	SchemaVersion                                               string
+	Encoding, Locale                                            string
+	SortedProbes                                                []string
+	HasUnicodeLetters                                           bool
+	TextColumns                                                 []textColumn
 	LargeObjectCount, ReplicationObjectCount, OtherSessionCount int
 	Size                                                        int64
-	Tables                                                      []table
-	Sequences, MaterializedViews, ForcedPolicyTables            []string
-	Roles                                                       []role
-	OmittedRoles                                                []string
-	Memberships                                                 []membership
-	Settings, SessionDefaults                                   []setting
+	// ComputedTables has the materialized views, and the generated columns of Tables.
+	Tables, ComputedTables        []table
+	Sequences, ForcedPolicyTables []string
+	RoutineReferences             []routineReference
+	Roles                         []role
+	OmittedRoles                  []string
+	Memberships                   []membership
+	Settings, SessionDefaults     []setting
 }
 
 // A table's Columns are a comma-separated list without the generated ones.
@@ -75,15 +81,18 @@ func readSource(ctx context.Context, connection *pgconn.PgConn, targetName strin
 	if err := execute(ctx, connection, sessionSetup+"SET jit = off"); err != nil {
 		return nil, err
 	}
-	results, err := connection.Exec(ctx, "BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY;\n"+describeSourceQuery).ReadAll()
+	results, err := connection.Exec(ctx, strings.Join([]string{
+		"BEGIN ISOLATION LEVEL REPEATABLE READ, READ ONLY", describeSourceQuery, makeProbeQuery(connection.ParameterStatus("server_encoding") == "UTF8"),
+		"SELECT json_build_object('SchemaVersion', (" + describeSchemaQuery + "), 'OtherSessionCount', (SELECT count(*) FROM (" + otherSessionsQuery + ") sessions))",
+	}, ";\n")).ReadAll()
 	if err != nil {
 		return nil, err
 	}
 	s := &source{connection: connection}
-	if err := json.Unmarshal(results[1].Rows[0][0], s); err != nil {
-		return nil, err
-	} else if s.LargeObjectCount > 0 {
-		return nil, fmt.Errorf("it has %d large objects, which are not supported; convert them to bytea", s.LargeObjectCount)
+	for _, result := range results[1:] {
+		if err := json.Unmarshal(result.Rows[0][0], s); err != nil {
+			return nil, err
+		}
 	}
 	for index := range s.Roles {
 		s.Roles[index].IsOwnerAlias = s.Roles[index].IsOwnerAlias || s.Roles[index].Name == targetName
@@ -96,22 +105,21 @@ func readSource(ctx context.Context, connection *pgconn.PgConn, targetName strin
 	return s, execute(ctx, connection, locks...)
 }
 
-// listDifferences describes what will behave differently in the target, as far as the source's catalog shows it.
-func (s *source) listDifferences() (differences []string) {
-	reportIf := func(condition bool, format string, arguments ...any) {
-		if condition {
-			differences = append(differences, fmt.Sprintf(format, arguments...))
-		}
+// listDifferences reports what will behave differently in the target, as far as the source's catalog shows it.
+func (s *source) listDifferences(differences *differenceList) {
+	if !s.HasUnicodeLetters {
+		differences.add(KindLetterCase, "lower, upper and ILIKE will convert letters by Unicode's rules, unlike locale %s", s.Locale)
 	}
-	asciiLocales := []string{"C", "POSIX"}
-	reportIf(!slices.Contains(asciiLocales, s.Collation) && !strings.HasPrefix(s.Collation, "C.") && s.Collation != "PG_UNICODE_FAST",
-		"collation %s: ORDER BY and comparisons of text will use code point order, as in Bob, Zed, alice", s.Collation)
-	reportIf(slices.Contains(asciiLocales, s.CharacterType), "character type %s: lower, upper and ILIKE will also convert non-ASCII letters", s.CharacterType)
-	reportIf(s.Encoding != "UTF8", "encoding %s: text is converted to UTF8, the only client encoding", s.Encoding)
-	reportIf(s.OtherSessionCount > 0, "the source has %d other sessions: what they commit from now on is not copied", s.OtherSessionCount)
-	reportIf(s.ReplicationObjectCount > 0, "%d publications and subscriptions are not copied", s.ReplicationObjectCount)
-	reportIf(len(s.MaterializedViews) > 0, "materialized views are refreshed instead of copied: %s", strings.Join(s.MaterializedViews, ", "))
-	reportIf(len(s.ForcedPolicyTables) > 0, "the owner is no superuser, so policies apply to it and to its views and functions on %s", strings.Join(s.ForcedPolicyTables, ", "))
-	reportIf(len(s.OmittedRoles) > 0, "roles that no object names are not copied: %s", strings.Join(s.OmittedRoles, ", "))
-	return differences
+	if s.Encoding != "UTF8" {
+		differences.add(KindEncoding, "text is converted from %s to UTF8, the only client encoding", s.Encoding)
+	}
+	if s.ReplicationObjectCount > 0 {
+		differences.add(KindReplication, "%d publications and subscriptions are not copied", s.ReplicationObjectCount)
+	}
+	if len(s.ForcedPolicyTables) > 0 {
+		differences.add(KindPolicies, "the owner is no superuser, so policies apply to it and to its views and functions on %s", strings.Join(s.ForcedPolicyTables, ", "))
+	}
+	if len(s.OmittedRoles) > 0 {
+		differences.add(KindRoles, "roles that no object names are not copied: %s", strings.Join(s.OmittedRoles, ", "))
+	}
 }

@@ -6,6 +6,11 @@ WITH RECURSIVE db AS (
   FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
   WHERE c.oid >= 16384 AND relkind IN ('r', 'S', 'm') AND relpersistence <> 't' AND nspname <> 'information_schema'
     AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_class'::regclass AND objid = c.oid AND deptype = 'e')
+), routines AS (
+  -- code is the body without its comments and strings.
+  SELECT p.oid::regprocedure::text AS signature, lower(prosrc) AS body, regexp_replace(lower(prosrc), '--[^\n]*|/\*([^*]|\*+[^*/])*\*+/|''[^'']*''', ' ', 'g') AS code
+  FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+  WHERE p.oid >= 16384 AND lanname IN ('sql', 'plpgsql') AND NOT EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')
 ), dependencies AS (
   SELECT refobjid, deptype FROM pg_shdepend WHERE dbid = (SELECT oid FROM db) AND refclassid = 'pg_authid'::regclass
 ), used_roles(oid) AS (
@@ -17,20 +22,33 @@ WITH RECURSIVE db AS (
 )
 SELECT json_build_object(
   'SnapshotID', pg_export_snapshot(),
+  'Visibility', txid_current_snapshot()::text,
   'Encoding', pg_encoding_to_char(encoding),
-  'Collation', coalesce(fields->>'datlocale', fields->>'daticulocale', datcollate::text),
-  'CharacterType', coalesce(fields->>'datlocale', fields->>'daticulocale', datctype::text),
+  'Locale', coalesce(fields->>'datlocale', fields->>'daticulocale', datcollate::text),
+  'TextColumns', (SELECT json_agg(json_build_object('Table', name, 'Name', quote_ident(attname), 'Collation', collname,
+      'Expression', format(CASE typname WHEN 'citext' THEN 'lower(%I::text)' ELSE '%I::text' END, attname)) ORDER BY name, attnum)
+    FROM relations r JOIN pg_attribute ON attrelid = r.oid JOIN pg_type t ON t.oid = atttypid JOIN pg_collation c ON c.oid = attcollation
+    WHERE relkind = 'r' AND attnum > 0 AND NOT attisdropped AND typcategory = 'S'),
   'LargeObjectCount', (SELECT count(*) FROM pg_largeobject_metadata),
   'ReplicationObjectCount', (SELECT count(*) FROM pg_publication) + (SELECT count(*) FROM pg_subscription WHERE subdbid = db.oid),
-  'OtherSessionCount', (SELECT count(*) FROM pg_stat_activity WHERE datid = db.oid AND usesysid IS NOT NULL AND pid <> pg_backend_pid()
-    AND application_name NOT IN ('pg_dump', 'baltradb import')),
   'Size', (SELECT coalesce(sum(pg_table_size(oid)), 0) FROM relations WHERE relkind = 'r'),
   'Tables', (SELECT json_agg(json_build_object('Name', name, 'Columns', (
       SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) FROM pg_attribute
       WHERE attrelid = r.oid AND attnum > 0 AND NOT attisdropped AND attgenerated = '')) ORDER BY name)
     FROM relations r WHERE relkind = 'r'),
   'Sequences', (SELECT json_agg(name ORDER BY name) FROM relations WHERE relkind = 'S'),
-  'MaterializedViews', (SELECT json_agg(name ORDER BY name) FROM relations WHERE relkind = 'm' AND relispopulated),
+  'ComputedTables', (SELECT json_agg(json_build_object('Name', name, 'Columns', columns) ORDER BY name) FROM relations r, LATERAL (
+      SELECT string_agg(quote_ident(attname), ', ' ORDER BY attnum) AS columns FROM pg_attribute
+      WHERE attrelid = r.oid AND attnum > 0 AND NOT attisdropped AND (attgenerated <> '' OR relkind = 'm')) computed
+    WHERE relispopulated AND columns IS NOT NULL),
+  'RoutineReferences', (SELECT json_agg(json_build_object('Routine', signature, 'Kind', kind, 'Name', name) ORDER BY name, signature) FROM routines, LATERAL (
+      SELECT 'function' AS kind, found[1] AS name FROM regexp_matches(code, '([a-z_]\w*)\s*\(', 'g') found
+      WHERE EXISTS (SELECT FROM pg_proc p WHERE proname = found[1]::name AND prokind <> 'w' AND (p.oid < 16384
+          OR EXISTS (SELECT FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid = p.oid AND deptype = 'e')))
+        AND NOT EXISTS (SELECT FROM pg_type WHERE typname = found[1]::name) AND found[1] NOT IN (SELECT word FROM pg_get_keywords())
+      UNION SELECT 'regtype', found[1] FROM regexp_matches(code, '::\s*(\w+)', 'g') found WHERE EXISTS (SELECT FROM pg_type WHERE typname = found[1]::name AND oid < 16384)
+      UNION SELECT 'regconfig', cfgname::text FROM pg_ts_config WHERE body ~ 'ts_?(vector|query|headline)' AND strpos(body, cfgname || '''') > 0
+      UNION SELECT 'notification', found[1] FROM regexp_matches(code, '\m(pg_notify(?=\s*\()|(?:notify|listen)(?=\s+["\w]))', 'g') found) used),
   'ForcedPolicyTables', (SELECT json_agg(name ORDER BY name) FROM relations WHERE relrowsecurity AND relforcerowsecurity),
   'Roles', (SELECT json_agg(json_build_object(
       'Name', rolname, 'IsOwnerAlias', rolsuper OR oid = datdba, 'OwnsDatabase', oid = datdba, 'CanLogin', rolcanlogin, 'Inherits', rolinherit,

@@ -18,6 +18,8 @@ type State string
 
 // The states, in order. Each is durable before the step that it announces.
 const (
+	// StateFreezing precedes the change of the source's settings. No database of the name belongs to the import.
+	StateFreezing State = "freezing"
 	// StateCreating precedes the creation of the target, whose name was free.
 	StateCreating State = "creating"
 	// StateLoading records the ID of the target before any row is written.
@@ -31,14 +33,19 @@ const (
 
 // A Record is one line of the state file. The last one of a name is current.
 type Record struct {
-	Name          string   `json:"name"`
-	State         State    `json:"state,omitempty"`
-	Source        string   `json:"source"`
-	ID            string   `json:"id,omitempty"`
-	ConnectionURI string   `json:"connection_uri,omitempty"`
-	TableCount    int      `json:"table_count"`
-	RowCount      int64    `json:"row_count"`
-	Differences   []string `json:"differences,omitempty"`
+	Name          string       `json:"name"`
+	State         State        `json:"state,omitempty"`
+	Source        string       `json:"source"`
+	ID            string       `json:"id,omitempty"`
+	ConnectionURI string       `json:"connection_uri,omitempty"`
+	TableCount    int          `json:"table_count"`
+	RowCount      int64        `json:"row_count"`
+	Collation     string       `json:"collation,omitempty"`
+	Differences   []Difference `json:"differences,omitempty"`
+	// SourceFingerprint identifies the state of the source that was copied.
+	SourceFingerprint string `json:"source_fingerprint,omitempty"`
+	// FrozenDatabase is the quoted name of the source, if the import has made it read-only.
+	FrozenDatabase string `json:"frozen_database,omitempty"`
 }
 
 // A StateFile is the write-ahead log of an import. It proves which databases the import has created and may therefore
@@ -104,6 +111,18 @@ func (s *StateFile) getRecord(name string) Record {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.records[name]
+}
+
+// listRecords returns the current records for which isListed holds.
+func (s *StateFile) listRecords(isListed func(Record) bool) (records []Record) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, record := range s.records {
+		if isListed(record) {
+			records = append(records, record)
+		}
+	}
+	return records
 }
 
 // saveState sets the state of record, and returns once the record is durable.

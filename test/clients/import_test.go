@@ -57,27 +57,54 @@ type importResult struct {
 	Outcome, Error string
 }
 
+func (r importResult) describe() (text string) {
+	for _, difference := range r.Differences {
+		text += fmt.Sprintf("%s: %s\n", difference.Kind, difference.Message)
+	}
+	return text + r.Error
+}
+
+// An importFixture has a PostgreSQL server, a cluster and one state file.
+type importFixture struct {
+	makeURI   func(user, database string) string
+	cluster   *harness.Cluster
+	stateFile string
+}
+
+func startImportFixture(t *testing.T) importFixture {
+	return importFixture{startPostgres(t), harness.StartCluster(t, harness.Options{}), filepath.Join(t.TempDir(), "state.jsonl")}
+}
+
+func (f importFixture) createSource(t *testing.T, name, options, script string) string {
+	harness.Execute(t, connectToURI(t, f.makeURI("postgres", "postgres")), "CREATE DATABASE "+name+" "+options)
+	uri := f.makeURI("postgres", name)
+	runProgram(t, ".", uri, "psql", "--no-psqlrc", "--command="+script, uri)
+	return uri
+}
+
+// runImport first waits for the exit of the sessions of psql, which the import would report.
+func (f importFixture) runImport(t *testing.T, arguments ...string) []importResult {
+	monitor := connectToURI(t, f.makeURI("postgres", "postgres"))
+	harness.WaitUntil(t, "psql has exited", func() bool {
+		return harness.QueryValue[int](t, monitor, "SELECT count(*) FROM pg_stat_activity WHERE application_name = 'psql'") == 0
+	})
+	output, err := f.cluster.RunCommand(t, append([]string{"db", "import", "--json", "--state-file", f.stateFile}, arguments...)...)
+	var document struct{ Databases []importResult }
+	require.NoError(t, json.Unmarshal([]byte(output), &document), "%v", err)
+	require.Equal(t, err != nil, slices.ContainsFunc(document.Databases, func(result importResult) bool { return result.Error != "" }), "%v", err)
+	return document.Databases
+}
+
+func (f importFixture) requireAbsent(t *testing.T, name string) {
+	_, err := f.cluster.Admin.GetDatabase(t.Context(), name)
+	require.True(t, adminapi.HasStatus(err, http.StatusNotFound), "%v", err)
+}
+
+const numbersScript = "CREATE TABLE numbers (id serial PRIMARY KEY); INSERT INTO numbers SELECT FROM generate_series(1, 100)"
+
 func TestImport(t *testing.T) {
-	makeURI, cluster := startPostgres(t), harness.StartCluster(t, harness.Options{})
-	stateFile := filepath.Join(t.TempDir(), "state.jsonl")
-	createSource := func(t *testing.T, name, options, script string) string {
-		harness.Execute(t, connectToURI(t, makeURI("postgres", "postgres")), "CREATE DATABASE "+name+" "+options)
-		uri := makeURI("postgres", name)
-		runProgram(t, ".", uri, "psql", "--no-psqlrc", "--command="+script, uri)
-		return uri
-	}
-	runImport := func(t *testing.T, arguments ...string) []importResult {
-		output, err := cluster.RunCommand(t, append([]string{"db", "import", "--json", "--state-file", stateFile}, arguments...)...)
-		var document struct{ Databases []importResult }
-		require.NoError(t, json.Unmarshal([]byte(output), &document), "%v", err)
-		require.Equal(t, err != nil, slices.ContainsFunc(document.Databases, func(result importResult) bool { return result.Outcome == "failed" }), "%v", err)
-		return document.Databases
-	}
-	requireAbsent := func(t *testing.T, name string) {
-		_, err := cluster.Admin.GetDatabase(t.Context(), name)
-		require.True(t, adminapi.HasStatus(err, http.StatusNotFound), "%v", err)
-	}
-	const numbersScript = "CREATE TABLE numbers (id serial PRIMARY KEY); INSERT INTO numbers SELECT FROM generate_series(1, 100)"
+	f := startImportFixture(t)
+	makeURI, cluster, stateFile, createSource, runImport, requireAbsent := f.makeURI, f.cluster, f.stateFile, f.createSource, f.runImport, f.requireAbsent
 
 	t.Run("the copy has the schema and rows of the source", func(t *testing.T) {
 		t.Setenv("PGTZ", "UTC")
@@ -94,26 +121,26 @@ func TestImport(t *testing.T) {
 		createSource(t, "of_member", "OWNER member_owner", "")
 		createSource(t, "unrelated", "OWNER unrelated_owner", "")
 		result := runImport(t, "reports", "--from", source, "--dry-run")[0]
-		require.Equal(t, "importable", result.Outcome, result.Error)
-		require.Contains(t, result.Differences, "roles that no object names are not copied: analyst, member_owner, visitor")
+		require.Equal(t, "refused", result.Outcome, result.Error)
+		require.Contains(t, result.Differences, pgimport.Difference{Kind: "roles", Message: "roles that no object names are not copied: analyst, member_owner, visitor"})
 	})
 
 	t.Run("the settings of a superuser do not apply to the owner", func(t *testing.T) {
 		source := createSource(t, "paths", "", `CREATE ROLE paths_owner; ALTER DATABASE paths OWNER TO paths_owner; CREATE SCHEMA archive;
 			CREATE TABLE item AS SELECT 1 AS id; CREATE TABLE archive.item AS SELECT 2 AS id; ALTER ROLE postgres IN DATABASE paths SET search_path = archive`)
-		result := runImport(t, "paths", "--from", source)[0]
+		result := runImport(t, "paths", "--from", source, "--allow=all")[0]
 		require.Equal(t, "imported", result.Outcome, result.Error)
 		require.Equal(t, 1, harness.QueryValue[int](t, connectToURI(t, result.ConnectionURI), "SELECT id FROM item"))
-		require.Contains(t, result.Differences, "setting search_path = archive of role postgres is not copied: the new owner has the settings of role paths_owner")
+		require.Contains(t, result.describe(), "settings: setting search_path = archive of role postgres is not copied: the new owner has the settings of role paths_owner")
 	})
 
 	t.Run("roles, policies and settings keep their effect", func(t *testing.T) {
 		source := createSource(t, "shop", "", "")
 		runScriptFile(t, source, "dump.sql")
 		runScriptFile(t, source, "import.sql")
-		result := runImport(t, "new-shop", "--from", source)[0]
+		result := runImport(t, "new-shop", "--from", source, "--allow=all")[0]
 		require.Equal(t, "imported", result.Outcome, result.Error)
-		require.Contains(t, result.Differences, "role reader has no password until ALTER ROLE sets one")
+		require.Contains(t, result.describe(), "role reader has no password until ALTER ROLE sets one")
 		owner := connectToURI(t, result.ConnectionURI)
 		harness.Execute(t, owner, "ALTER ROLE reader PASSWORD 'password'")
 		readerURI, err := url.Parse(result.ConnectionURI)
@@ -132,15 +159,6 @@ func TestImport(t *testing.T) {
 		requireAbsent(t, "filtered")
 	})
 
-	t.Run("differences are reported", func(t *testing.T) {
-		source := createSource(t, "icu", "TEMPLATE template0 LOCALE_PROVIDER icu ICU_LOCALE 'en-US'", numbersScript)
-		result := runImport(t, "icu", "--from", source, "--dry-run")[0]
-		require.Equal(t, "importable", result.Outcome, result.Error)
-		require.Contains(t, result.Differences[0], "collation en-US")
-		require.Contains(t, runImport(t, "icu", "--from", source, "--strict")[0].Error, "--strict")
-		requireAbsent(t, "icu")
-	})
-
 	t.Run("a manifest continues after failures, and resumes", func(t *testing.T) {
 		existing := cluster.CreateDatabase(t, "existing", nil)
 		harness.Execute(t, existing.Connect(t, 0), "CREATE TABLE kept AS SELECT 1 AS id")
@@ -156,7 +174,7 @@ func TestImport(t *testing.T) {
 				CREATE FUNCTION change() RETURNS int LANGUAGE sql AS $$ UPDATE public.numbers SET id = 0 WHERE id = 1 AND session_user <> 'postgres' RETURNING 1 $$;
 				CREATE MATERIALIZED VIEW changer AS SELECT change()`), source), 0o600))
 		for _, expectedOutcome := range []string{"imported", "already imported"} {
-			results := runImport(t, "--manifest", manifest)
+			results := runImport(t, "--manifest", manifest, "--allow=all")
 			for index, expectedError := range []string{"has no record of it", "0A000", "large objects", "verifying public.numbers: the copy has 100 rows"} {
 				require.Contains(t, results[index].Error, expectedError)
 			}
@@ -177,7 +195,7 @@ func TestImport(t *testing.T) {
 		source := createSource(t, "killed", "", numbersScript+
 			"; CREATE MATERIALIZED VIEW blocker AS SELECT pg_sleep(CASE session_user WHEN 'postgres' THEN 0 ELSE 1000 END)::text")
 		command := exec.CommandContext(t.Context(), harness.GetExecutable(t), "db", "import", "killed", "--from", source,
-			"--password=password", "--state-file", stateFile, "--data-dir", cluster.DataDirectory)
+			"--allow=all", "--password=password", "--state-file", stateFile, "--data-dir", cluster.DataDirectory)
 		require.NoError(t, command.Start())
 		harness.WaitUntil(t, "the target has rows", func() bool {
 			database, err := cluster.Admin.GetDatabase(t.Context(), "killed")
@@ -188,8 +206,8 @@ func TestImport(t *testing.T) {
 		_, err := pgx.Connect(t.Context(), adminapi.MakeConnectionURI(cluster.QueryNodes[0].Address, "killed", "password"))
 		require.ErrorContains(t, err, "suspended")
 
-		harness.Execute(t, connectToURI(t, source), "DROP MATERIALIZED VIEW blocker; DELETE FROM numbers WHERE id > 60")
-		result := runImport(t, "killed", "--from", source)[0]
+		runProgram(t, ".", source, "psql", "--no-psqlrc", "--command=DROP MATERIALIZED VIEW blocker; DELETE FROM numbers WHERE id > 60", source)
+		result := runImport(t, "killed", "--from", source, "--allow=all,open-sessions")[0]
 		require.Equal(t, "imported", result.Outcome, result.Error)
 		require.Equal(t, 60, harness.QueryValue[int](t, connectToURI(t, result.ConnectionURI), "SELECT count(*) FROM numbers"))
 	})
