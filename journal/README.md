@@ -135,6 +135,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Review of loosened tests](loosened-tests.md)
 - [The workload generator](workload-generator.md)
 - [The fleet's shape on one machine](fleet-testbed.md)
+- [Loading the fleet with its backup](fleet-load.md)
 - [One command for the real test](real-test.md)
 - [The baseline](baseline.md)
 - [Earlier benchmark runs](past-benchmarks.md)
