@@ -134,6 +134,19 @@ func TestFirstConnectionPrecedesGrowingPools(t *testing.T) {
 	}
 }
 
+func TestBurstOfFirstConnectionsDoesNotDelayGrowingPool(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, pool := startQueueTest(t, 1000), arrival{classKeyExchange, "10.0.0.1", 5432, "shop"}
+		q.addSteps("pool", 1, pool)
+		q.endYields(yieldCount)
+		for index := range 100 {
+			q.addSteps("first", 1, arrival{classKeyExchange, "10.0.0.1", 5432, fmt.Sprint("cron", index)})
+		}
+		q.addSteps("pool", 1, pool)
+		require.Equal(t, []string{"first", "pool"}, q.endYields(2*yieldCount))
+	})
+}
+
 func TestClosedConnectionsAreNotCounted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := startQueueTest(t, 1000)

@@ -43,9 +43,10 @@ type Processors interface {
 // step is a key exchange or a login that waits.
 type step struct {
 	class stepClass
-	// rank is the number of other connections with the step's name, up to ranksPerShare, plus the shares of the connection's
-	// attributes in the recent arrivals.
+	// rank grows with the shares of the connection's attributes in the recent arrivals.
 	rank int
+	// siblingCount is the number of other connections with the step's name, up to ranksPerShare.
+	siblingCount int
 	// The newest step of a rank goes first, because the client of an old one is about to time out.
 	sequenceNumber uint64
 	ticket         *Ticket
@@ -66,6 +67,11 @@ func isStepBefore(left, right *step) bool {
 	return cmp.Or(cmp.Compare(left.class, right.class), cmp.Compare(left.rank, right.rank), cmp.Compare(right.sequenceNumber, left.sequenceNumber)) < 0
 }
 
+func isStepBeforeBySiblings(left, right *step) bool {
+	return cmp.Or(cmp.Compare(left.class, right.class), cmp.Compare(left.rank+left.siblingCount, right.rank+right.siblingCount),
+		cmp.Compare(right.sequenceNumber, left.sequenceNumber)) < 0
+}
+
 // stepQueue admits a few steps at a time, and lets all statements that have arrived run in between. So steps use the idle CPU time
 // and a bounded share of the rest, without an estimate of the node's capacity.
 type stepQueue struct {
@@ -73,19 +79,26 @@ type stepQueue struct {
 
 	mutex                          sync.Mutex
 	keyExchangeShares, loginShares shareTable
-	waiting                        *btree.BTreeG[*step]
 	arrivalCount, admissionCount   uint64
 	isDispatching                  bool
+	// waiting and waitingBySiblings hold the same steps. Where their orders differ, they take turns, so that neither growing pools
+	// nor a burst of first connections delay the other kind.
+	waiting, waitingBySiblings *btree.BTreeG[*step]
+	ignoresSiblings            [classCount]bool
 }
 
 func newStepQueue(processors Processors) *stepQueue {
-	return &stepQueue{processors: processors, waiting: btree.NewBTreeGOptions(isStepBefore, btree.Options{NoLocks: true})}
+	return &stepQueue{
+		processors: processors, waiting: btree.NewBTreeGOptions(isStepBefore, btree.Options{NoLocks: true}),
+		waitingBySiblings: btree.NewBTreeGOptions(isStepBeforeBySiblings, btree.Options{NoLocks: true}),
+	}
 }
 
 // cancelStep does nothing unless the step waits.
 func (q *stepQueue) cancelStep(canceled *step, cause error) {
 	q.mutex.Lock()
 	_, isFound := q.waiting.Delete(canceled)
+	q.waitingBySiblings.Delete(canceled)
 	q.mutex.Unlock()
 	if isFound {
 		canceled.finishWait(cause)
@@ -112,6 +125,7 @@ func (q *stepQueue) enqueue(added *step, values attributes) bool {
 	added.sequenceNumber = q.arrivalCount
 	added.timer = time.AfterFunc(queueTimeout, func() { q.cancelStep(added, errQueueFull) })
 	q.waiting.Set(added)
+	q.waitingBySiblings.Set(added)
 	return true
 }
 
@@ -147,13 +161,27 @@ func (q *stepQueue) takeNext(stopsIfEmpty bool) *step {
 		q.isDispatching = !stopsIfEmpty
 		return nil
 	}
-	q.waiting.Ascend(&step{class: preferredClasses[q.admissionCount%uint64(len(preferredClasses))], rank: -1}, func(preferred *step) bool {
-		next = preferred
-		return false
-	})
+	next = cmp.Or(findFirstOfClass(q.waiting, preferredClasses[q.admissionCount%uint64(len(preferredClasses))]), next)
+	leastConnected := findFirstOfClass(q.waitingBySiblings, next.class)
+	if ignoresSiblings := &q.ignoresSiblings[next.class]; leastConnected != next {
+		if !*ignoresSiblings {
+			next = leastConnected
+		}
+		*ignoresSiblings = !*ignoresSiblings
+	}
 	q.admissionCount++
 	q.waiting.Delete(next)
+	q.waitingBySiblings.Delete(next)
 	return next
+}
+
+// findFirstOfClass returns the first step of class or of a later one, or nil.
+func findFirstOfClass(steps *btree.BTreeG[*step], class stepClass) (first *step) {
+	steps.Ascend(&step{class: class, rank: -1}, func(found *step) bool {
+		first = found
+		return false
+	})
+	return first
 }
 
 func (q *stepQueue) getLength() int {

@@ -115,7 +115,7 @@ func (t *Ticket) queueStep(class stepClass, name string, resume func(error)) *st
 	c, added := t.controller, &step{class: class, ticket: t, resume: resume}
 	c.mutex.Lock()
 	t.lastStep = added
-	added.rank = min(c.connectionCounts.countConnection(&t.nameKeys[class], class, name), ranksPerShare)
+	added.siblingCount = min(c.connectionCounts.countConnection(&t.nameKeys[class], class, name), ranksPerShare)
 	c.mutex.Unlock()
 	if !c.queue.enqueue(added, t.setAttribute(attributeName, name)) {
 		go c.queue.dispatch()
