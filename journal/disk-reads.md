@@ -24,12 +24,13 @@ Each insert must find that its primary key is absent, which asks every level.
   `blocking.NotifyObservers`, and then waits. A filesystem without that flag, such as overlayfs on some kernels, notifies at every block miss.
 - **The observers** belong to the goroutine, because Pebble passes no context to its filesystem. The connection starts a successor, a scheduler slot is
   released, and the database is marked. The slot is taken again at the next `Pace`: right after the read, its holders could all be waiting for that very block.
+  It goes first in the queue until it has used its 5 ms. At first it queued anew: among 160 loaders on one node of a fleet, each miss then cost a round, and statements timed out after 2 minutes.
 - **A marked database** starts its requests on workers: while one of them is blocked, and four more after each miss. That covers the requests that would wait for
   the same block or for the database's mutex, and those that the Raft loop wakes. It has at most 64 workers, and a node at most 256 threads in reads.
   Blocks from 64 KiB count as unsent replies meanwhile, so 64 reads of huge rows do not overlap.
 - **Tombstones.** Pebble's `SkipPoint` hook sees each key that an iterator passes. Every 2,048 keys, a request in a slot is paced. One without a slot
   notifies its observers, yields, and uses up its database's inline credit.
-- **A commit's keys** are read before the latch, up to 1,024 of them: inline, in a slot, or on workers in parts of 8. Inserts into one gap take one seek.
+- **A commit's keys** are read before the latch, up to 1,024 of them: inline or on a worker, and a batch in a slot. Those of a marked database are read in up to 8 parts at once. Inserts into one gap take one seek. A batch that is its database's only request keeps the iterator under the latch, unless it reads the disk.
   A commit of up to 1,024 keys is also in the map of pending keys. With a search in each large proposal, that was 12% of the CPU time of batches.
 - **The absence filter** is a sorted list of Bloom filters over about 2,048 keys each, with 21 bits per key at first. Each absent key that the engine had to answer earns
   20 µs of scanning, which builds a segment there, or rebuilds one that has become too full. So the fills cost about as much as the misses did, and

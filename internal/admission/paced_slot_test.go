@@ -32,3 +32,25 @@ func TestReleasedSlotServesOthersUntilTheNextSlice(t *testing.T) {
 	<-done
 	require.Never(t, func() bool { return countFreeSlots() != 1 }, 20*time.Millisecond, time.Millisecond)
 }
+
+func TestTaskResumesAheadOfTheQueueUntilItsTurnEnds(t *testing.T) {
+	for usedTime, expected := range map[time.Duration][]string{0: {"reader", "waiter"}, 2 * maxSlotTime: {"waiter", "reader"}} {
+		scheduler := NewScheduler(clock.System, 1)
+		order, holder := make(chan string, 2), new(Share)
+		scheduler.acquire(holder, func() {})
+		scheduler.Submit(new(Share), func() { order <- "waiter" })
+		slot := &pacedSlot{scheduler: scheduler, share: &Share{service: time.Second}, usedTime: usedTime}
+		go func() {
+			slot.yield()
+			order <- "reader"
+			slot.release()
+		}()
+		require.Eventually(t, func() bool {
+			scheduler.mutex.Lock()
+			defer scheduler.mutex.Unlock()
+			return len(scheduler.waiting)+len(scheduler.resumptions) == 2
+		}, time.Minute, time.Millisecond)
+		scheduler.release(holder, 0)
+		require.Equal(t, expected, []string{<-order, <-order})
+	}
+}

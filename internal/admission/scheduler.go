@@ -40,6 +40,8 @@ type Scheduler struct {
 	slotCount, freeSlotCount int
 	// waiting holds the shares with waiters, in order of their arrival or last grant. It is empty whenever freeSlotCount > 0.
 	waiting []*Share
+	// resumptions precede waiting, and are empty under the same condition.
+	resumptions []resumption
 	// virtualTime is the service of a tenant that always wants a slot. It follows the least-served waiter, and the clock while a
 	// slot is free, so it never outruns a backlog. An arriving tenant has at least virtualTime - maxSlotLag.
 	virtualTime time.Duration
@@ -237,6 +239,10 @@ func (s *Scheduler) lendSlotIfStalled() {
 
 // grantNextAndUnlock gives an unused slot to a waiter, or else frees it or repays the loan with it.
 func (s *Scheduler) grantNextAndUnlock() {
+	if len(s.resumptions) > 0 && !s.hasLoan {
+		s.resumeNextAndUnlock()
+		return
+	}
 	nextIndex := s.selectWaiterLocked()
 	if nextIndex < 0 {
 		if !s.hasLoan {

@@ -16,8 +16,8 @@ import (
 const (
 	// maxEarlyKeyCount bounds the keys that a commit reads before the latch. More keys are cheaper to read with one iterator.
 	maxEarlyKeyCount = 1024
-	// keysPerWorker is the number of a commit's keys that are read from the disk one after the other.
-	keysPerWorker = 8
+	// The keys of a database that is reading the disk are divided into parts, whose reads overlap.
+	minPartKeyCount, maxPartCount = 8, 8
 	// minGapKeyCount inserts into one index may all fall into one gap, as ascending keys do, which one seek shows.
 	minGapKeyCount = 8
 )
@@ -29,7 +29,7 @@ type keyReader struct {
 	cache      mvcc.CacheScope
 	dataPrefix []byte
 	filter     *mvcc.AbsenceFilter
-	// remainingPartCount is the number of workers that have not finished.
+	// remainingPartCount is the number of calls of readPart that have not ended.
 	remainingPartCount atomic.Int32
 }
 
@@ -50,19 +50,26 @@ func (o *operation) startEvaluation() {
 	r.filter = o.tenant.openAbsenceFilter(o.server, r.cache.Nonce, r.dataPrefix)
 	o.existences = make([]mvcc.Existence, len(o.footprint.mutations))
 	indexes = slices.DeleteFunc(indexes, r.tryFilter)
-	r.remainingPartCount.Store(1)
-	switch {
-	case len(indexes) == 0:
+	isBatch := o.isLarge && len(indexes) > minPartKeyCount
+	// Nothing could overlap with the reads of a single loader, and one iterator is cheaper for a small table.
+	if len(indexes) == 0 || isBatch && o.tenant.referenceCount.Load() == 1 && !isDiskBound {
 		o.run()
-	case isDiskBound:
-		r.remainingPartCount.Store(int32((len(indexes) + keysPerWorker - 1) / keysPerWorker))
-		for part := range slices.Chunk(indexes, keysPerWorker) {
+		return
+	}
+	partKeyCount := len(indexes)
+	if isDiskBound {
+		partKeyCount = max(minPartKeyCount, (len(indexes)+maxPartCount-1)/maxPartCount)
+	}
+	r.remainingPartCount.Store(int32((len(indexes) + partKeyCount - 1) / partKeyCount))
+	for part := range slices.Chunk(indexes, partKeyCount) {
+		switch {
+		case isBatch:
+			o.server.config.Scheduler.SubmitPaced(&o.tenant.share, func(pacer *admission.Pacer) { r.readPart(part, pacer) })
+		case isDiskBound:
 			o.tenant.workers.startTask(o.server, func() { r.readPart(part, nil) })
+		default:
+			r.readPart(part, nil)
 		}
-	case len(indexes) > maxInlineKeyCount/4 && o.isLarge:
-		o.server.config.Scheduler.SubmitPaced(&o.tenant.share, func(pacer *admission.Pacer) { r.readPart(indexes, pacer) })
-	default:
-		r.readPart(indexes, nil)
 	}
 }
 
