@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/backup/manifest"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
@@ -240,6 +241,8 @@ func (e *export) readFurtherPages(ctx context.Context) error {
 	for size := measureChanges(all.Changes); all.HasMore && size < maxExportedLogSize; {
 		if e.isSmall && size > maxSmallLogSize {
 			return errLargeExport
+		} else if !e.isSmall {
+			admission.Yield()
 		}
 		next, err := e.log.ReadChanges(ctx, all.ResolvedVersion)
 		if err != nil {

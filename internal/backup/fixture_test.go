@@ -165,11 +165,11 @@ func (f *fixture) ReadCheckpointPage(span keys.Span, windowStart int64) ([]messa
 func (f *fixture) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
 	intercept := f.interceptRequest.Load()
 	if intercept == nil {
-		return f.Cluster.Send(ctx, clusterKey, request)
+		return f.SendToHandler(ctx, (*concurrency.Server).HandleUploaderRequest, clusterKey, request)
 	} else if err := (*intercept)(ctx, message.Type(request[0])); err != nil {
 		return nil, err
 	}
-	reply, err := f.Cluster.Send(ctx, clusterKey, request)
+	reply, err := f.SendToHandler(ctx, (*concurrency.Server).HandleUploaderRequest, clusterKey, request)
 	if err == nil {
 		err = (*intercept)(ctx, message.Type(request[0]))
 	}

@@ -64,7 +64,7 @@ func TestNoCommitWaitsForAFailedUpload(t *testing.T) {
 	t.Parallel()
 	queue, key := newJobQueue(), jobKey{database: databaseKey{name: "app"}}
 	queue.addJob(key, changeLane, 1, false)
-	queue.startRound()
+	queue.startRound(0)
 	run, _ := queue.takeJob(changeLane)
 	require.True(t, queue.expediteJob(key, 1))
 	queue.finishJob(run, outcomeFailed, 2)
@@ -75,7 +75,7 @@ func TestCommitWaitsForTheRepetitionOfASupersededUpload(t *testing.T) {
 	t.Parallel()
 	uploader, key := &Uploader{config: &Config{GetWallTime: time.Now}, queue: newJobQueue()}, jobKey{database: databaseKey{name: "app"}}
 	uploader.queue.addJob(key, changeLane, 1, false)
-	uploader.queue.startRound()
+	uploader.queue.startRound(0)
 	run, _ := uploader.queue.takeJob(changeLane)
 	uploader.finishJob(t.Context(), run, false, errSuperseded)
 	require.True(t, uploader.queue.expediteJob(key, 1))

@@ -10,7 +10,7 @@ import (
 	"github.com/baltra/baltradb/internal/kv/message"
 )
 
-var errNoRound = errors.New("the backup store has not answered since the start of the node")
+var errNoRound = errors.New("the backup store has not answered since the start of the node, or since its change")
 
 // MeasureProgress is measureUploads with an unknown RestorableTime until the node has written its checkpoints of spans to the current store,
 // without which a restore may report an incomplete backup.
@@ -76,21 +76,25 @@ func (u *Uploader) measureUploads(spans []keys.Span) (control.BackupProgress, er
 	return progress, nil
 }
 
-// MeasureOwnProgress is measureUploads for all ranges that the node leads. It reads no idle database.
-func (u *Uploader) MeasureOwnProgress() (control.BackupProgress, error) {
+// MeasureOwnRestorableTime is the RestorableTime of measureUploads for all ranges that the node leads. It reads storage only for the
+// irregular jobs.
+func (u *Uploader) MeasureOwnRestorableTime() (int64, error) {
 	startTime := u.config.getTime()
-	if u.storeIDs.Load() == nil {
-		return control.BackupProgress{}, errNoRound
+	if roundIDs := u.storeIDs.Load(); roundIDs == nil || !slices.Equal(*roundIDs, u.getCurrentStoreIDs()) {
+		return 0, errNoRound
 	} else if err := u.searchSpans(false); err != nil {
-		return control.BackupProgress{}, err
+		return 0, err
 	}
 	var spans []keys.Span
-	for _, name := range u.queue.listNames() {
+	names, oldestTime := u.queue.summarizeProgress(startTime + 1)
+	for _, name := range names {
 		if homeKey := u.config.Client.OpenChangeLog(name).GetHomeKey(); u.node.IsLeader(homeKey) {
 			spans = append(spans, keys.MakePrefixSpan(homeKey))
 		}
 	}
 	progress, err := u.measureUploads(spans)
-	progress.RestorableTime = min(progress.RestorableTime, startTime)
-	return progress, err
+	if err != nil {
+		return 0, err
+	}
+	return min(progress.RestorableTime, oldestTime-1), nil
 }

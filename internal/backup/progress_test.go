@@ -15,9 +15,9 @@ import (
 func (f *fixture) measureRestorableTimes() []int64 {
 	scanned, err := f.uploader.Load().measureUploads([]keys.Span{keys.ClusterSpan})
 	require.NoError(f.t, err)
-	own, err := f.uploader.Load().MeasureOwnProgress()
+	own, err := f.uploader.Load().MeasureOwnRestorableTime()
 	require.NoError(f.t, err)
-	return []int64{scanned.RestorableTime, own.RestorableTime}
+	return []int64{scanned.RestorableTime, own}
 }
 
 func TestRestorableTimePrecedesEveryCommitThatTheStoreLacks(t *testing.T) {

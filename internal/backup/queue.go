@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"container/list"
 	"sync"
+	"time"
 
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -53,6 +54,11 @@ type job struct {
 	// failureTime is the end of the last run that has failed.
 	failureTime         int64
 	isRunning, isUrgent bool
+	// isIrregular is set if the store may lack more of the database than its changes from pendingTime on. Such a job is a deletion,
+	// has been urgent, or has been found by a search.
+	isIrregular bool
+	// dueTime is when the job's last round has scheduled its start.
+	dueTime time.Time
 	// hasMissedRound is set if a round has started during the run.
 	hasMissedRound bool
 	// skippedRoundCount is the number of rounds for which a jobImage has waited.
@@ -131,7 +137,8 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 		added = &job{jobKey: key, lane: preferredLane, pendingTime: pendingTime}
 		q.jobs[key] = added
 	}
-	added.reportedTime = pendingTime
+	added.reportedTime, added.pendingTime = pendingTime, min(added.pendingTime, pendingTime)
+	added.isIrregular = added.isIrregular || isUrgent || key.kind == jobDeletion
 	becomesUrgent := isUrgent && !added.isUrgent
 	added.isUrgent = added.isUrgent || isUrgent
 	switch {
@@ -145,6 +152,14 @@ func (q *jobQueue) addJob(key jobKey, preferredLane lane, pendingTime int64, isU
 		q.enqueueLocked(added, changeLane)
 	case isUrgent:
 		sendSignal(q.earlyRoundRequests)
+	}
+}
+
+func (q *jobQueue) markIrregular(key jobKey) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if found := q.jobs[key]; found != nil {
+		found.isIrregular = true
 	}
 }
 
@@ -228,20 +243,23 @@ func (q *jobQueue) enqueueLocked(added *job, target lane) {
 	q.hasWork[target].Signal()
 }
 
-// startRound queues every waiting job, and returns the number of jobs.
-func (q *jobQueue) startRound() int {
+// startRound queues every waiting job, and schedules those of changeLane within duration.
+func (q *jobQueue) startRound(duration time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.isPaused, q.isStoreFailing = false, false
+	dueTime, jobInterval := time.Now(), min(maxJobInterval, duration/time.Duration(1+len(q.jobs)))
 	for _, waiting := range q.jobs {
 		waiting.hasMissedRound = waiting.isRunning
 		if waiting.kind == jobImage && waiting.skippedRoundCount < imageDelayRoundCount {
 			waiting.skippedRoundCount++
 		} else if !waiting.isRunning && waiting.element == nil {
+			if waiting.lane == changeLane {
+				waiting.dueTime, dueTime = dueTime, dueTime.Add(jobInterval)
+			}
 			q.enqueueLocked(waiting, waiting.lane)
 		}
 	}
-	return len(q.jobs)
 }
 
 // pause makes the queued jobs wait for a round.
@@ -254,12 +272,6 @@ func (q *jobQueue) pause() {
 			q.dequeueLocked(queue.Front().Value.(*job))
 		}
 	}
-}
-
-func (q *jobQueue) hasQueuedJobs(source lane) bool {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	return q.lanes[source].Len() > 0
 }
 
 // takeJob waits for a job and returns a copy. It reports false once the queue is closed.
@@ -349,12 +361,17 @@ func (q *jobQueue) close() {
 	}
 }
 
-// listNames returns the database of each job.
-func (q *jobQueue) listNames() (names []string) {
+// summarizeProgress returns the database of each irregular job, and the oldest pendingTime of the other jobChanges, or else now.
+func (q *jobQueue) summarizeProgress(now int64) (irregularNames []string, oldestTime int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for key := range q.jobs {
-		names = append(names, key.database.name)
+	oldestTime = now
+	for _, pending := range q.jobs {
+		if pending.isIrregular {
+			irregularNames = append(irregularNames, pending.database.name)
+		} else if pending.kind == jobChanges {
+			oldestTime = min(oldestTime, pending.pendingTime)
+		}
 	}
-	return names
+	return irregularNames, oldestTime
 }

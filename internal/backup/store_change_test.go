@@ -130,7 +130,7 @@ func TestCommitWaitsForTheImageAfterTheEmptyingHasFailedAnUpload(t *testing.T) {
 			if !isFailureBeforeRound {
 				require.NoError(t, uploader.startRound(ctx))
 			}
-			uploader.exported[smallWriter] <- exportedJob{job: run, export: exported}
+			uploader.exported[smallWriter].addExport(ctx, run, exported)
 			require.Eventually(t, func() bool {
 				uploader.queue.mutex.Lock()
 				defer uploader.queue.mutex.Unlock()

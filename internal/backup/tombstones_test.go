@@ -234,7 +234,12 @@ func TestChangeAfterADeletionElsewhereCountsAfterItsRetention(t *testing.T) {
 				copied.waitUntilUploaded()
 			}
 			copied.waitUntil("the database has another image", hasLaterImage)
-			copied.waitUntil("the image job has ended", func(Statistics) bool { return len(copied.uploader.Load().queue.listNames()) == 0 })
+			copied.waitUntil("the image job has ended", func(Statistics) bool {
+				queue := copied.uploader.Load().queue
+				queue.mutex.Lock()
+				defer queue.mutex.Unlock()
+				return len(queue.jobs) == 0
+			})
 			copied.collectAfterWindow()
 			require.True(t, copied.listExtents()[0].From == copied.listExtents()[0].To, "retention has removed the changes")
 			recovered, _ := copied.recoverFleet(ClusterRestore{})

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -10,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"github.com/baltra/baltradb/internal/keys"
@@ -24,28 +22,18 @@ const (
 	DefaultInterval = 4 * time.Second
 	// earlyRoundDivisor is how much more often than the interval leadership changes can start rounds.
 	earlyRoundDivisor = 8
-	// A round starts at least minJobRate exports per second, and all within 1/roundSpreadDivisor of the interval. A burst
-	// would delay the tenants' requests. Their results are recorded recordGroupSize at a time, at half that pace per group.
-	minJobRate, roundSpreadDivisor, recordGroupSize = 500, 3, 16
+	// A round starts one export per maxJobInterval, or faster to start all within 1/roundSpreadDivisor of the interval. A burst
+	// would delay the tenants' requests.
+	maxJobInterval, roundSpreadDivisor = 2 * time.Millisecond, 3
+	// maxConcurrentRequestCount bounds the requests to storage of a task that visits many databases.
+	maxConcurrentRequestCount = 64
 	// jobTimeout bounds a compaction.
 	jobTimeout = 15 * time.Minute
-
-	// A shared object is written when it has maxBatchSize bytes, has been open for maxBatchDelay, or has got no extent for
-	// maxBatchIdleTime.
-	maxBatchSize                    = 16 << 20
-	maxBatchDelay, maxBatchIdleTime = 2 * time.Second, 50 * time.Millisecond
-	// maxConcurrentRequestCount bounds the requests to storage that follow one object.
-	maxConcurrentRequestCount = 64
 )
 
-// Each writer uploads one shared object at a time. Small exports have their own, and so their own share of a slow link.
-const (
-	smallWriter = iota
-	bulkWriter
-	writerCount
-)
-
-var workerCounts = [laneCount]int{changeLane: 16, bulkLane: 16, imageLane: 4, optionalImageLane: 1, deletionLane: 8}
+// A small export waits only for a change of its database's header. A deletion waits for about 20 requests to the store in series, some
+// of which concurrent ones share.
+var workerCounts = [laneCount]int{changeLane: 64, bulkLane: 16, imageLane: 4, optionalImageLane: 1, deletionLane: 256}
 
 // Node is the storage node whose databases an Uploader or a Collector serves.
 type Node interface {
@@ -78,8 +66,7 @@ type Uploader struct {
 	needsWriteProbe atomic.Bool
 	// answerTime is the end of the last successful round or else the start, and outageTime the last time without a working store.
 	answerTime, outageTime atomic.Int64
-	exported               [writerCount]chan exportedJob
-	pacer                  *rate.Limiter
+	exported               [writerCount]exportQueue
 	pauses                 pauseDetector
 	// searchMutex is held while spans have left the queue, and their jobs are not in it yet.
 	searchMutex sync.Mutex
@@ -90,18 +77,12 @@ type Uploader struct {
 	failureLog                                         rate.Sometimes
 }
 
-// exportedJob is a job whose extents await a shared object.
-type exportedJob struct {
-	job
-	export *export
-}
-
 // NewUploader returns an uploader that collects notifications until Run. A change waits for about interval.
 func NewUploader(config Config, interval time.Duration) *Uploader {
 	u := &Uploader{
 		config: config.applyDefaults(), interval: interval, queue: newJobQueue(),
-		exported: [writerCount]chan exportedJob{make(chan exportedJob), make(chan exportedJob)},
-		pacer:    rate.NewLimiter(minJobRate, 2), failureLog: rate.Sometimes{Interval: time.Minute}, maintenance: newManifestMaintenance(),
+		exported:   [writerCount]exportQueue{newExportQueue(), newExportQueue()},
+		failureLog: rate.Sometimes{Interval: time.Minute}, maintenance: newManifestMaintenance(),
 	}
 	// A commit can precede Run, and must not take the store for silent.
 	u.answerTime.Store(u.config.getTime())
@@ -241,7 +222,7 @@ func (u *Uploader) startRound(ctx context.Context) error {
 	}
 	u.maintenance.observeRound()
 	err = u.searchSpans(isEmptied)
-	u.pacer.SetLimit(rate.Limit(max(minJobRate, float64(roundSpreadDivisor*u.queue.startRound())/u.interval.Seconds())))
+	u.queue.startRound(u.interval / roundSpreadDivisor)
 	return err
 }
 
@@ -261,7 +242,10 @@ func (u *Uploader) searchSpans(searchesAll bool) (err error) {
 		} else if mayLackSequenceValues(state) {
 			// The images that commits wait for keep their workers.
 			u.queue.addJob(jobKey{database: databaseKey{name: name}}, optionalImageLane, u.config.getTime(), false)
+		} else {
+			return
 		}
+		u.queue.markIrregular(jobKey{database: databaseKey{name: name}})
 	}
 	for _, span := range spans {
 		searchError := errors.Join(u.node.ListBackupWork(span, visitDatabase, u.addDeletionJob), u.node.ListMissingTombstones(span, storeIDs, u.addDeletionJob))
@@ -282,7 +266,7 @@ func (u *Uploader) reportFailure(ctx context.Context, err error) {
 
 func (u *Uploader) runJobs(ctx context.Context, source lane) {
 	for run, isOpen := u.queue.takeJob(source); isOpen; run, isOpen = u.queue.takeJob(source) {
-		if source == changeLane && !run.isUrgent && u.pacer.Wait(ctx) != nil || !u.waitUntilIdentityIsTried(ctx) {
+		if !run.isUrgent && sleepUntil(ctx, run.dueTime) != nil || !u.waitUntilIdentityIsTried(ctx) {
 			return
 		}
 		var exported *export
@@ -298,10 +282,7 @@ func (u *Uploader) runJobs(ctx context.Context, source lane) {
 		if source != changeLane && exported.measureSharedSize() > 0 {
 			writer = bulkWriter
 		}
-		select {
-		case u.exported[writer] <- exportedJob{job: run, export: exported}:
-		case <-ctx.Done():
-		}
+		u.exported[writer].addExport(ctx, run, exported)
 	}
 }
 
@@ -362,155 +343,6 @@ func (u *Uploader) finishJob(ctx context.Context, run job, hasMore bool, err err
 		u.reportFailure(ctx, err)
 	}
 	u.queue.finishJob(run, outcome, u.config.getTime())
-}
-
-func (u *Uploader) writeBatches(ctx context.Context, writer int) {
-	// An unavailable range holds its requests for 10 s, which must not delay the next object.
-	var requests errgroup.Group
-	requests.SetLimit(maxConcurrentRequestCount)
-	for batch := u.collectBatch(ctx, writer); ctx.Err() == nil; batch = u.collectBatch(ctx, writer) {
-		err := panics.Catch(func() error { return u.writeBatch(ctx, batch) })
-		if err == nil {
-			err = u.checkStoreOfBatch(ctx, batch)
-		}
-		if err != nil && slices.ContainsFunc(batch, u.hasFormerIdentity) {
-			err = errFormerIdentity
-		} else if err != nil {
-			u.pauseJobs()
-		}
-		// The last job may be urgent. The others go in key order, so that the commands of a group share a Raft entry.
-		slices.Reverse(batch)
-		slices.SortFunc(batch[min(1, len(batch)):], func(left, right exportedJob) int {
-			return bytes.Compare(left.export.log.GetHomeKey(), right.export.log.GetHomeKey())
-		})
-		for index, exported := range batch {
-			if index%recordGroupSize == recordGroupSize-1 && u.pacer.WaitN(ctx, 2) != nil {
-				break
-			}
-			requests.Go(func() error {
-				err := err
-				if err == nil {
-					err = panics.Catch(func() error { return u.recordUpload(ctx, exported) })
-				}
-				if e := exported.export; err == nil && e.endsWithOptionalImage {
-					// Retention removes the changes before the image, whose time proves none to judgeTombstone. Without this one,
-					// the operator decides about another cluster's tombstone.
-					_, _ = e.log.LogEmptyChange(ctx, e.page.Header.Incarnation)
-				}
-				u.finishJob(ctx, exported.job, exported.export.hasMore, err)
-				return nil
-			})
-		}
-	}
-	_ = requests.Wait()
-}
-
-func (u *Uploader) hasFormerIdentity(exported exportedJob) bool {
-	return u.IsOtherStore(exported.export.storeIDs[0])
-}
-
-// checkStoreOfBatch keeps extents out of the index that have gone to another store than that of their chain.
-func (u *Uploader) checkStoreOfBatch(ctx context.Context, batch []exportedJob) error {
-	var checkedID uint64
-	for _, exported := range batch {
-		if id := exported.export.storeIDs[0]; id != checkedID && len(exported.export.extents) > 0 {
-			if err := u.config.Store.checkIdentity(ctx, id); err != nil {
-				return err
-			}
-			checkedID = id
-		}
-	}
-	return nil
-}
-
-// collectBatch keeps a batch of small exports open while more are queued, even for an urgent job. An object costs several requests
-// in series, so smaller objects would lower the throughput just when the backlog grows.
-func (u *Uploader) collectBatch(ctx context.Context, writer int) (batch []exportedJob) {
-	var deadline, idleTimeout <-chan time.Time
-	expectsMore := func() bool { return writer == smallWriter && len(batch) > 0 && u.queue.hasQueuedJobs(changeLane) }
-	for size, isUrgent := 0, false; size < maxBatchSize; idleTimeout = time.After(min(maxBatchIdleTime, u.interval)) {
-		select {
-		case exported := <-u.exported[writer]:
-			batch, isUrgent = append(batch, exported), isUrgent || exported.isUrgent
-			if deadline == nil {
-				deadline = time.After(maxBatchDelay)
-			}
-			size += exported.export.measureSharedSize()
-		case <-u.queue.flushRequests[writer]:
-			isUrgent = true
-		case <-idleTimeout:
-			isUrgent = true
-		case <-deadline:
-			return batch
-		case <-ctx.Done():
-			return nil
-		}
-		if isUrgent && !expectsMore() {
-			return u.appendWaitingJobs(batch, writer)
-		}
-	}
-	return batch
-}
-
-// appendWaitingJobs lets urgent jobs share an object, without delaying it.
-func (u *Uploader) appendWaitingJobs(batch []exportedJob, writer int) []exportedJob {
-	for range workerCounts[changeLane] {
-		select {
-		case exported := <-u.exported[writer]:
-			batch = append(batch, exported)
-		default:
-			return batch
-		}
-	}
-	return batch
-}
-
-// writeBatch makes the extents of batch part of the backup.
-func (u *Uploader) writeBatch(ctx context.Context, batch []exportedJob) error {
-	ctx, cancel := context.WithTimeout(ctx, u.config.getUploadTimeout())
-	defer cancel()
-	if err := u.writeSharedObject(ctx, batch); err != nil {
-		return err
-	}
-	return u.config.recordExports(ctx, batch...)
-}
-
-func (u *Uploader) writeSharedObject(ctx context.Context, batch []exportedJob) error {
-	var shared []*extentWriter
-	for _, exported := range batch {
-		for _, extent := range exported.export.extents {
-			if extent.archive == nil {
-				shared = append(shared, extent)
-			} else if extent.base == nil || extent.base.archive != extent.archive {
-				u.countObject(extent.archive)
-			}
-		}
-	}
-	if len(shared) == 0 {
-		return nil
-	}
-	object, err := u.config.Store.startObject(ctx, u.config.getTime(), false, batch[0].export.log.GetHomeKey())
-	if err != nil {
-		return err
-	}
-	defer object.abort()
-	var data []byte
-	for _, extent := range shared {
-		data, extent.data = append(data, extent.data...), nil
-		object.addEntry(&extent.entry)
-	}
-	if _, err := object.Write(data); err != nil {
-		return err
-	} else if err := object.commit(); err != nil {
-		return err
-	}
-	u.countObject(object)
-	return nil
-}
-
-func (u *Uploader) countObject(object *objectWriter) {
-	u.objectCount.Add(1)
-	u.uploadedBytes.Add(object.size)
 }
 
 // recordUpload adds extents that are durable in the store to the index.

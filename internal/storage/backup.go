@@ -36,7 +36,9 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 		return nil
 	}
 	config.Store, config.Logger = config.Store.SelectCluster(identity.ClusterID), n.logger
-	config.Client = kvclient.New(kvclient.Config{Sender: localFirstSender{Sender: n.router, node: n}, HashKey: identity.HashKey})
+	newClient := func(handle localHandler) *kvclient.Client {
+		return kvclient.New(kvclient.Config{Sender: localFirstSender{Sender: n.router, node: n, handle: handle}, HashKey: identity.HashKey})
+	}
 	if n.config.hasUnstoredRollback.Swap(false) {
 		n.storeRollbackTime(time.Now())
 	}
@@ -46,7 +48,10 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	}
 	config.AskWitnesses = n.askStoreWitnesses
 	config.ReportCutOff = func(isCutOff bool) { n.controller.ReportBackupCutOff(isCutOff) }
-	n.uploader, n.collector = backup.NewUploader(config, backup.DefaultInterval), backup.NewCollector(config)
+	config.Client = newClient((*concurrency.Server).Handle)
+	n.collector = backup.NewCollector(config)
+	config.Client = newClient((*concurrency.Server).HandleUploaderRequest)
+	n.uploader = backup.NewUploader(config, backup.DefaultInterval)
 	return n.uploader
 }
 
@@ -116,11 +121,8 @@ func (n *node) collectBackupMetrics(output chan<- prometheus.Metric) {
 		return
 	}
 	statistics := n.uploader.GetStatistics()
-	progress, err := n.uploader.MeasureOwnProgress()
-	if err != nil {
-		progress.RestorableTime = 0
-	}
-	output <- prometheus.MustNewConstMetric(backupRestorableMetric, prometheus.GaugeValue, float64(progress.RestorableTime/1e3)/1e3)
+	restorableTime, _ := n.uploader.MeasureOwnRestorableTime() // It is zero after an error.
+	output <- prometheus.MustNewConstMetric(backupRestorableMetric, prometheus.GaugeValue, float64(restorableTime/1e3)/1e3)
 	output <- prometheus.MustNewConstMetric(backupLagMetric, prometheus.GaugeValue, statistics.Lag.Seconds())
 	output <- prometheus.MustNewConstMetric(backupPendingMetric, prometheus.GaugeValue, float64(statistics.PendingDatabaseCount))
 	output <- prometheus.MustNewConstMetric(backupBacklogMetric, prometheus.GaugeValue, float64(n.server.GetBacklogSize()))
@@ -135,8 +137,11 @@ func (n *node) collectBackupMetrics(output chan<- prometheus.Metric) {
 // localFirstSender calls the node's own server for the ranges that it leads, which saves the network's system calls.
 type localFirstSender struct {
 	kv.Sender
-	node *node
+	node   *node
+	handle localHandler
 }
+
+type localHandler func(server *concurrency.Server, clusterKey, request []byte, responder kv.Responder)
 
 // Send implements kv.Sender. It refuses a fenced request, because a base image of a survivor's state would supersede the commits that
 // the recovery has yet to restore. The router would hold that request, and with it a worker that other databases need.
@@ -147,7 +152,7 @@ func (s localFirstSender) Send(ctx context.Context, clusterKey, request []byte) 
 		return s.Sender.Send(ctx, clusterKey, request)
 	}
 	replies := make(localResponder, 1)
-	s.node.server.Handle(bytes.Clone(clusterKey), bytes.Clone(request), replies)
+	s.handle(s.node.server, bytes.Clone(clusterKey), bytes.Clone(request), replies)
 	select {
 	case reply := <-replies:
 		if reply == nil {

@@ -103,6 +103,8 @@ func (n *node) handleSaveInStore(ctx context.Context, _ control.None) (control.N
 	}
 	ctx, cancel := context.WithTimeout(ctx, control.WitnessSaveTimeout)
 	defer cancel()
+	asked.saveMutex.Lock()
+	defer asked.saveMutex.Unlock()
 	for asked.isExchanging.Swap(true) {
 		if err := clock.SystemRuntime.Sleep(ctx, startPollInterval); err != nil {
 			return control.None{}, err

@@ -51,6 +51,8 @@ type witness struct {
 	savedVersion           []byte
 	refreshTime            time.Time
 	isExchanging, wasAsked atomic.Bool
+	// saveMutex lets only one of the concurrent callers of handleSaveInStore poll isExchanging.
+	saveMutex sync.Mutex
 	// hasVersion means that the witness may remember a version. It would confirm every later disk with that, so it is kept up to date.
 	hasVersion atomic.Bool
 	// isRequired means that the witness has contradicted the disk, so the start waits for wasAsked beyond witnessTimeout.

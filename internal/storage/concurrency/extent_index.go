@@ -53,7 +53,14 @@ func (a *attempt) advanceBackup(advance *message.AdvanceBackup) error {
 		return nil
 	}
 	home, pending := a.view, &proposal{changesExtents: true}
+	pending.checkLocked = func() error {
+		if home.headerBarrier != nil || home.header != a.header {
+			return errRepeat
+		}
+		return nil
+	}
 	return a.propose(pending, 0, func(kv.Version) {
+		home.advanceCount.Add(1)
 		if home.backup.Cursor == advance.Cursor && home.backup.StoreID == advance.ExpectedStoreID {
 			a.writeExtents(advance.DatabaseID, advance.Extents...)
 			a.setBackupStateLocked(pending, home.getAdvancedStateLocked(advance))
@@ -62,7 +69,7 @@ func (a *attempt) advanceBackup(advance *message.AdvanceBackup) error {
 		}
 		// A former leader can record an upload to another store after this leader has searched for work.
 		if home.backup.PendingVersion != 0 || home.isInFormerStoreLocked() {
-			home.reportChangeWhenApplied(pending, home.backup.PendingTime, home.backlog.size >= urgentBacklogSize)
+			home.reportChangeWhenApplied(pending, home.backup.PendingTime, home.backlog.size >= urgentBacklogSize || home.isInFormerStoreLocked())
 		}
 	})
 }
@@ -142,6 +149,7 @@ func (a *attempt) checkFlushed(list *message.ListExtents, state message.BackupSt
 }
 
 func (a *attempt) updateExtents(update *message.UpdateExtents) error {
+	advanceCount := a.view.advanceCount.Load()
 	if _, _, err := a.getIndexedBackupState(); err != nil {
 		return err
 	}
@@ -162,7 +170,14 @@ func (a *attempt) updateExtents(update *message.UpdateExtents) error {
 		record := codec.AppendUint(codec.AppendUint(nil, update.DatabaseID), update.StoreID)
 		a.writer.Set(keys.DeletedIDSpace, a.tenant.prefix, suffix, codec.AppendInt(record, update.DeletionTime))
 	}
-	return a.propose(&proposal{changesExtents: true}, 0, func(kv.Version) {
+	pending := &proposal{changesExtents: true, checkLocked: func() error {
+		// An upload may have replaced one of the originals since the comparison.
+		if a.view.advanceCount.Load() != advanceCount {
+			return errRepeat
+		}
+		return nil
+	}}
+	return a.propose(pending, 0, func(kv.Version) {
 		if a.hasDatabaseID(update.DatabaseID) && (update.StoreID == 0 || update.StoreID == a.view.backup.StoreID) {
 			a.writeExtents(update.DatabaseID, update.Added...)
 		}

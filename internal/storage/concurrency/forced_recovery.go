@@ -209,7 +209,7 @@ func (a *attempt) recreateDatabase(create *message.Create) error {
 		a.setBackupStateLocked(pending, message.BackupState{
 			Cursor: create.BackupCursor, StoreID: a.view.backup.StoreID, HasGap: true, PendingVersion: version, PendingTime: create.RecoveryTime,
 		})
-		a.view.reportChangeWhenApplied(pending, create.RecoveryTime, false)
+		a.view.reportChangeWhenApplied(pending, create.RecoveryTime, a.view.backup.StoreID == 0)
 		a.view.gapVersion, a.tenant.sequences = version, nil
 		raiseBound(&a.view.leader.gapVersion, version)
 		return &header

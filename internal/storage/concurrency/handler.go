@@ -15,7 +15,7 @@ func newHandler[B message.Body](evaluate func(*attempt, B) error, traits traits)
 	return handler{evaluate: func(a *attempt) error { return evaluate(a, a.request.Body.(B)) }, traits: traits}
 }
 
-type traits uint8
+type traits uint16
 
 const (
 	// isWrite handlers run under the database's latch.
@@ -33,6 +33,10 @@ const (
 	defersLoad
 	// isExportRead handlers run in tenant.exportShare.
 	isExportRead
+	// isBackupPage handlers read a bounded page, for which the node's uploader needs no slot.
+	isBackupPage
+	// skipsLatch handlers are writes that depend only on what the tenant's mutex guards. A large write holds the latch while it queues for a slot.
+	skipsLatch
 )
 
 var handlers [message.TypeCount]handler
@@ -86,15 +90,15 @@ func init() {
 		message.TypeListSnapshots:  newHandler((*attempt).listSnapshots, isBulk),
 		message.TypeDeleteSnapshot: newHandler((*attempt).deleteSnapshot, isWrite),
 
-		message.TypeReadChanges:      newHandler((*attempt).readChanges, skipsConfirm|isBulk),
-		message.TypeReadLoggedChunks: newHandler((*attempt).readLoggedChunks, skipsHeader|isBulk|isExportRead),
+		message.TypeReadChanges:      newHandler((*attempt).readChanges, skipsConfirm|isBulk|isBackupPage),
+		message.TypeReadLoggedChunks: newHandler((*attempt).readLoggedChunks, skipsHeader|isBulk|isExportRead|isBackupPage),
 		message.TypeReadSequences:    newHandler((*attempt).readSequences, skipsHeader|isBulk|isExportRead),
-		message.TypeListTasks:        newHandler((*attempt).listTasks, skipsHeader|isBulk|isExportRead),
+		message.TypeListTasks:        newHandler((*attempt).listTasks, skipsHeader|isBulk|isExportRead|isBackupPage),
 		message.TypeLogEmptyChange:   newHandler((*attempt).logEmptyChange, isWrite),
-		message.TypeAdvanceBackup:    newHandler((*attempt).advanceBackup, isWrite),
-		message.TypeListExtents:      newHandler((*attempt).listExtents, isBulk),
+		message.TypeAdvanceBackup:    newHandler((*attempt).advanceBackup, isWrite|skipsLatch),
+		message.TypeListExtents:      newHandler((*attempt).listExtents, isBulk|isBackupPage),
 		message.TypeUpdateExtents:    newHandler((*attempt).updateExtents, isWrite),
-		message.TypeListDeletions:    newHandler((*attempt).listDeletions, isBulk),
+		message.TypeListDeletions:    newHandler((*attempt).listDeletions, isBulk|isBackupPage),
 		message.TypeMarkBackupGap:    newHandler((*attempt).markBackupGap, isWrite),
 		message.TypeAwaitBackup:      newHandler((*attempt).awaitBackup, skipsConfirm),
 

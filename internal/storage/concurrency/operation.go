@@ -48,6 +48,7 @@ type operation struct {
 	// existences is nil, or has the result of a keyReader for each mutation.
 	existences []mvcc.Existence
 
+	isFromUploader bool
 	// isLarge operations run in a scheduler slot.
 	isLarge bool
 	// isPaced is set once the budget has delayed the operation, which is then admitted.
@@ -105,7 +106,12 @@ func (a *attempt) chargeInlineCredit(err error) {
 // run evaluates o, now if that is quick, and otherwise in its tenant's turn.
 func (o *operation) run() {
 	switch {
-	case o.hasTrait(isWrite):
+	case o.isFromUploader && o.hasTrait(isBackupPage) && o.firstAttemptAt == 0:
+		o.evaluate(nil)
+	case o.isFromUploader && o.hasTrait(isBackupPage):
+		// The goroutine that ends a wait may be that of Raft.
+		o.server.config.Scheduler.ContinueShortWork(func() { o.evaluate(nil) })
+	case o.hasTrait(isWrite) && !o.hasTrait(skipsLatch):
 		o.tenant.enqueueWrite(o)
 	case o.request.GetType() == message.TypeReadChanges:
 		// With each database's own unused share, a backlog of uploads would go ahead of all other work.

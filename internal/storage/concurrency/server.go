@@ -160,7 +160,17 @@ func (s *Server) useEngine(use func()) bool {
 
 // Handle implements kv.Handler.
 func (s *Server) Handle(clusterKey, request []byte, responder kv.Responder) {
-	op := &operation{server: s, clusterKey: clusterKey, responder: responder}
+	s.handleOperation(&operation{server: s, clusterKey: clusterKey, responder: responder}, request)
+}
+
+// HandleUploaderRequest is Handle for this node's uploader. Its reads of the change log and of the backup's index run on the caller's
+// goroutine, outside the scheduler's slots. They are a small part of the work of the admitted writes, so they cannot crowd out the tenants.
+func (s *Server) HandleUploaderRequest(clusterKey, request []byte, responder kv.Responder) {
+	s.handleOperation(&operation{server: s, clusterKey: clusterKey, responder: responder, isFromUploader: true}, request)
+}
+
+func (s *Server) handleOperation(op *operation, request []byte) {
+	clusterKey, responder := op.clusterKey, op.responder
 	err := panics.Catch(func() error { return op.request.Decode(request) })
 	prefix := keys.GetDatabasePrefix(clusterKey)
 	list, isList := op.request.Body.(*message.List)

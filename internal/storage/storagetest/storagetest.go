@@ -65,7 +65,7 @@ func NewClusterWithClock(t testing.TB, source clock.Clock) *Cluster {
 	return NewClusterWithConfig(t, concurrency.Config{Clock: source})
 }
 
-// NewClusterWithConfig is NewCluster with the storage side's settings, apart from its engine and scheduler.
+// NewClusterWithConfig is NewCluster with the storage side's settings, apart from its engine.
 func NewClusterWithConfig(t testing.TB, config concurrency.Config) *Cluster {
 	engine, err := pebble.Open("", &pebble.Options{
 		FS: vfs.NewMem(), Logger: quietLogger{pebble.DefaultLogger}, DisableWAL: true, MemTableSize: 32 << 20, CacheSize: 128 << 20,
@@ -75,7 +75,7 @@ func NewClusterWithConfig(t testing.TB, config concurrency.Config) *Cluster {
 	cluster := &Cluster{Engine: engine, t: t}
 	cluster.Client = cluster.NewClient(kvclient.Config{})
 	config.Client = cmp.Or[concurrency.TaskRunner](config.Client, cluster.Client)
-	config.Engine, config.Scheduler = engine, admission.NewProcessScheduler()
+	config.Engine, config.Scheduler = engine, cmp.Or(config.Scheduler, admission.NewProcessScheduler())
 	cluster.config = config
 	cluster.Server, err = concurrency.NewServer(config)
 	require.NoError(t, err)
@@ -278,11 +278,16 @@ func (r responder) Redirect() { r <- nil }
 
 // Send implements kv.Sender.
 func (c *Cluster) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	return c.SendToHandler(ctx, (*concurrency.Server).Handle, clusterKey, request)
+}
+
+// SendToHandler is Send with another entry point of the server.
+func (c *Cluster) SendToHandler(ctx context.Context, handle func(*concurrency.Server, []byte, []byte, kv.Responder), clusterKey, request []byte) ([]byte, error) {
 	replies := make(responder, 1)
 	c.mutex.Lock()
 	server := c.Server
 	c.mutex.Unlock()
-	server.Handle(bytes.Clone(clusterKey), bytes.Clone(request), replies)
+	handle(server, bytes.Clone(clusterKey), bytes.Clone(request), replies)
 	select {
 	case reply := <-replies:
 		if reply == nil {
