@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"golang.org/x/sync/singleflight"
-
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -39,7 +37,7 @@ type database struct {
 	operatorFlag message.Flags
 	// These count the acknowledged commits that this node is still resolving.
 	smallBacklogCount, stagedBacklogCount atomic.Int32
-	backlogWait                           singleflight.Group
+	backlogWait                           backlogWait
 }
 
 func (c *Client) newDatabase(prefix []byte, incarnation kv.Version) *database {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/baltra/baltradb/internal/clusterconfig"
@@ -14,6 +15,9 @@ import (
 
 // settingsFetchTimeout is about as long as the cached settings take to follow a change by themselves.
 const settingsFetchTimeout = time.Second
+
+// maxBacklogWait is the period at which a waiter for the backlog limit repeats its own request.
+const maxBacklogWait = time.Minute
 
 // WaitForUpload implements kv.Database.
 func (d *database) WaitForUpload(ctx context.Context, version kv.Version) error {
@@ -35,18 +39,32 @@ func (d *database) WaitForUpload(ctx context.Context, version kv.Version) error 
 	return nil
 }
 
-// waitForBacklogLimit follows message.Response.IsOverBacklogLimit. All waiters of the database share one request, whose failure
-// their own requests then report.
+// backlogWait is the request that all of a database's waiters for the backlog limit share.
+type backlogWait struct {
+	mutex sync.Mutex
+	// current is nil, or ends with that request.
+	current context.Context
+}
+
+// waitForBacklogLimit follows message.Response.IsOverBacklogLimit. It ignores a failure, which the repeated request then reports.
 func (d *database) waitForBacklogLimit(ctx context.Context) error {
-	select {
-	case <-d.backlogWait.DoChan("", func() (any, error) {
-		request := &message.Request{Body: &message.AwaitBackup{Version: math.MaxInt64}}
-		return nil, d.call(context.Background(), d.prefix, request, new(message.Response), nil)
-	}):
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
+	shared := &d.backlogWait
+	shared.mutex.Lock()
+	if shared.current == nil || shared.current.Err() != nil {
+		var finish context.CancelFunc
+		shared.current, finish = context.WithCancel(context.Background())
+		d.client.runtime.Go(func() {
+			defer finish()
+			_ = d.call(context.Background(), d.prefix, &message.Request{Body: &message.AwaitBackup{Version: math.MaxInt64}}, new(message.Response), nil)
+		})
 	}
+	waitContext, wake := context.WithCancel(ctx)
+	defer wake()
+	defer context.AfterFunc(shared.current, wake)()
+	shared.mutex.Unlock()
+	// A wait for a channel would block the other sessions of an event loop.
+	_ = d.client.runtime.Sleep(waitContext, maxBacklogWait)
+	return context.Cause(ctx)
 }
 
 // RequireUpload implements kv.Txn.
