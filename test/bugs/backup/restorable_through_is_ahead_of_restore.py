@@ -1,6 +1,6 @@
 """Promise: a restore has every commit that was acknowledged by `restorable_through`.
 
-Four databases commit without a pause, one of them large rows, behind a link of 1 MB/s. The leadership moves, and then the leader is paused.
+Four databases commit without a pause, one of them large rows, behind a link of 1 MB/s and a backlog limit of 4 MiB. The leadership moves, and then the leader is paused.
 The link is cut immediately after the next `restorable_through`, and the cluster is lost. CONTROL=1 keeps the leader.
 """
 import contextlib
@@ -31,7 +31,7 @@ def insert_rows(connection, row_size, acknowledgment_times):
 def check():
     with Minio(BASE_PORT + 95) as minio, LinkLimiter(BASE_PORT + 96, minio.port) as link:
         link.bytes_per_second, acknowledgment_times = 1e6, {name: [] for name in ROW_SIZES}
-        with Cluster("--query-nodes", "1", "--backup-url", minio.get_url(link.port)) as cluster:
+        with Cluster("--query-nodes", "1", "--backup-url", minio.get_url(link.port), "--storage-flag=--backup-backlog-limit=4MiB") as cluster:
             for name in ROW_SIZES:
                 cluster.create_database(name)
                 cluster.connect(name).execute("CREATE TABLE item (content bytea)")
