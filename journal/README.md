@@ -49,6 +49,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Manifests of the backup](backup-manifests.md)
 - [One backpressure rule for the backup](backup-lag.md)
 - [A fixed limit on the backup's backlog](backup-backlog-limit.md)
+- [The uploader's throughput rises with its backlog](backup-throughput.md)
 - [The backup store as a replicated setting](backup-store-setting.md)
 - [Loading a state: restores, clones and templates](restore.md)
 
