@@ -89,6 +89,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		Backup:              backupConfig,
 		BackupBacklogLimit:  int(c.BackupBacklogLimit),
 		Placement:           c.Placement.makeConfig(),
+		ReadProcessorTimes:  process.ReadProcessorTimes,
 		Logger:              logger,
 		Registerer:          registry,
 		SetHealthCheck:      func(check func() error) { checkHealth.Store(&check) },

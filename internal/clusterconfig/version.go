@@ -54,6 +54,8 @@ const (
 	HealthReportVersion Version = 7
 	// AlternateVoterVersion adds kv.ConfirmingVoter.Alternate.
 	AlternateVoterVersion Version = 7
+	// NodeReportVersion adds a storage node's headroom and delays to its heartbeats.
+	NodeReportVersion Version = 7
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 7
 )

@@ -21,6 +21,7 @@ import (
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/network"
+	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/placement"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -69,6 +70,8 @@ type Config struct {
 	// AdjustStoreConfig and AdjustServerConfig, if set, let a simulation change the thresholds that have no flag.
 	AdjustStoreConfig  func(*replica.Config)
 	AdjustServerConfig func(*concurrency.Config)
+	// ReadProcessorTimes, if set, lets the node find out that it is short of CPU time.
+	ReadProcessorTimes func() process.ProcessorTimes
 	// MapAddress is rpc.Config.MapAddress.
 	MapAddress func(address string) string
 

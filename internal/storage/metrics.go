@@ -33,6 +33,7 @@ var (
 	sublevelsMetric       = describeMetric("engine_l0_sublevels", "Sublevels of level 0, which grow when compactions fall behind.")
 	compactionDebtMetric  = describeMetric("engine_compaction_debt_bytes", "Estimate of the bytes that compactions have yet to rewrite.")
 	freeDiskMetric        = describeMetric("disk_free_bytes", "Available space of the data directory's filesystem.")
+	headroomMetric        = describeMetric("disk_headroom_bytes", "Free space less the reserve, the compaction debt and the replicas that are being received.")
 	totalDiskMetric       = describeMetric("disk_size_bytes", "Size of the data directory's filesystem.")
 	quarantinedMetric     = describeMetric("quarantined_replicas", "Corrupt replicas on this node that wait for a snapshot.")
 	corruptTablesMetric   = describeMetric("corrupt_tables", "Files of the storage engine with an unreadable block.")
@@ -50,6 +51,8 @@ type metrics struct {
 	actions           *prometheus.CounterVec
 	droppedMessages   prometheus.Counter
 	logWriteDurations prometheus.Histogram
+	snapshots         prometheus.Counter
+	snapshotBytes     prometheus.Counter
 
 	// mutex keeps the node open during a collection.
 	mutex sync.Mutex
@@ -66,6 +69,12 @@ func newMetrics(registerer prometheus.Registerer) (*metrics, error) {
 		droppedMessages: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "baltradb_storage_dropped_messages_total", Help: "Replication messages to nodes that were unreachable.",
 		}),
+		snapshots: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "baltradb_storage_snapshots_received_total", Help: "Raft snapshots that this node has installed.",
+		}),
+		snapshotBytes: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "baltradb_storage_snapshots_received_bytes_total", Help: "Logical size of the Raft snapshots that this node has installed.",
+		}),
 		logWriteDurations: prometheus.NewHistogram(prometheus.HistogramOpts{
 			Name: "baltradb_storage_log_write_duration_seconds", Help: "Writes and syncs of the Raft log, which every commit waits for.",
 			Buckets: prometheus.ExponentialBuckets(50e-6, 2.5, 13),
@@ -81,6 +90,11 @@ func (m *metrics) countAction(kind string) { m.actions.WithLabelValues(kind).Inc
 
 func (m *metrics) recordLogWrite(duration time.Duration) {
 	m.logWriteDurations.Observe(duration.Seconds())
+}
+
+func (m *metrics) recordSnapshot(sizeBytes int64) {
+	m.snapshots.Inc()
+	m.snapshotBytes.Add(float64(max(0, sizeBytes)))
 }
 
 func (m *metrics) setNode(serving *node) {
@@ -100,6 +114,8 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	m.actions.Collect(output)
 	m.droppedMessages.Collect(output)
 	m.logWriteDurations.Collect(output)
+	m.snapshots.Collect(output)
+	m.snapshotBytes.Collect(output)
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	n := m.node
@@ -118,6 +134,7 @@ func (m *metrics) Collect(output chan<- prometheus.Metric) {
 	gauges[corruptTablesMetric] = int64(len(n.engine.ListSuspectTables()))
 	if usage, err := n.engine.FS.GetDiskUsage(n.engine.Directory); err == nil {
 		gauges[freeDiskMetric], gauges[totalDiskMetric] = int64(usage.AvailBytes), int64(usage.TotalBytes)
+		gauges[headroomMetric] = n.store.GetHeadroomMeter().Measure().Bytes
 	}
 	output <- prometheus.MustNewConstMetric(scrubbedMetric, prometheus.CounterValue, float64(n.engine.GetScrubbedBytes()))
 	output <- prometheus.MustNewConstMetric(patchedTablesMetric, prometheus.CounterValue, float64(m.earlierPatchCount+n.store.GetPatchCount()))

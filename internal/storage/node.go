@@ -247,6 +247,7 @@ func (n *node) startServing(ctx context.Context) (err error) {
 	n.controller = placement.NewController(n.config.Placement, placement.Node{
 		ID: n.id, Store: n.store, Server: n.server, Endpoint: n.endpoint, Router: n.router, Gossip: n.gossip, Logger: n.logger,
 		AllocateRangeID: n.allocator.allocateRangeID, CountAction: n.metrics.countAction, SystemDatabase: n.allocator.system, Engine: n.engine,
+		Settings: n.settings.Cache, ReadProcessorTimes: n.config.ReadProcessorTimes,
 	}, n.mux)
 	for _, nodeID := range record.RetiredNodeIDs {
 		n.controller.Retire(nodeID)
@@ -319,6 +320,7 @@ func (n *node) openStore() (err error) {
 		Settings:      n.settings.Cache,
 		OnRangeChange: func(replica.RangeStatus) { n.routeServer.NotifyRouteChange() },
 		OnLogWrite:    n.metrics.recordLogWrite,
+		OnSnapshot:    n.metrics.recordSnapshot,
 		SampleReads:   n.engine.SampleReads,
 		OnReadStall:   func() { go n.endpoint.CloseAcceptedConnections() },
 		LacksMajority: n.lacksMajority,

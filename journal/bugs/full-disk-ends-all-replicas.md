@@ -19,4 +19,4 @@ adds 32 bytes to the exemption. In a split database one such record was enough, 
 
 **Cost.** That much of each disk holds no data. A block that is open when the level changes, writes to a range other than home, or deletes too much, can get `53100` at `COMMIT`.
 
-**Tests.** `TestNearlyFullDiskRefusesHeavyWritersFirst`, `TestOneFullDiskDoesNotStopARange`, `TestTruncationRestartsSequencesOnFullDisk`, test/bugs/containment/copies_fill_disk, writes_fill_disk, truncate_bypasses_full_disk and delete_fills_low_disk.
+**Tests.** `TestNearlyFullDiskRefusesHeavyWritersFirst`, `TestOneFullDiskStopsOnlyHeavyWriters`, `TestTruncationRestartsSequencesOnFullDisk`, test/bugs/containment/copies_fill_disk, writes_fill_disk, truncate_bypasses_full_disk and delete_fills_low_disk.

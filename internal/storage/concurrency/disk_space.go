@@ -11,7 +11,8 @@ import (
 )
 
 // Budgets overcommit the disks, and a node exits when its disk is full. So the last free space is kept for the log, for
-// compactions and for deletions. A range writes while a majority of its voters has space, as it does while a majority runs.
+// compactions and for deletions. A range takes light writes while a majority of its voters has space, as it does while a majority
+// runs. It takes heavy ones only while every live voter has headroom.
 
 // DiskLevel says how full a node's disk is.
 type DiskLevel uint8
@@ -60,8 +61,9 @@ func (s *Server) GetDiskLevel(nodeID kv.NodeID) DiskLevel {
 	return DiskAmple
 }
 
-// getRangeDiskLevels returns the level that a majority of the live voters is within, and the highest one of any.
-func getRangeDiskLevels(replicas []kv.ReplicaDescriptor, levels map[kv.NodeID]DiskLevel) (majority, highest DiskLevel) {
+// getRangeDiskLevels returns the level that a majority of the live voters is within, and the range's level, which is at least
+// DiskLow if that of any live voter is.
+func getRangeDiskLevels(replicas []kv.ReplicaDescriptor, levels map[kv.NodeID]DiskLevel) (majority, level DiskLevel) {
 	voterCount, live := 0, make([]DiskLevel, 0, 8)
 	for _, replica := range replicas {
 		if replica.IsLearner {
@@ -76,11 +78,12 @@ func getRangeDiskLevels(replicas []kv.ReplicaDescriptor, levels map[kv.NodeID]Di
 		return DiskAmple, DiskAmple
 	}
 	slices.Sort(live)
-	return live[min(voterCount/2, len(live)-1)], live[len(live)-1]
+	majority = live[min(voterCount/2, len(live)-1)]
+	return majority, max(majority, min(live[len(live)-1], DiskLow))
 }
 
 // getDiskLevels is getRangeDiskLevels for the request. The cluster's own records are exempt.
-func (a *attempt) getDiskLevels() (majority, highest DiskLevel) {
+func (a *attempt) getDiskLevels() (majority, level DiskLevel) {
 	levels := a.server.diskLevels.Load()
 	if levels == nil || bytes.Equal(a.tenant.prefix, keys.SystemPrefix) {
 		return DiskAmple, DiskAmple
@@ -98,7 +101,7 @@ func (a *attempt) getLowDiskWritesLocked() *lowDiskWrites {
 
 // lacksDiskSpaceLocked reports whether the database may not commit size more bytes.
 func (a *attempt) lacksDiskSpaceLocked(size int64) bool {
-	level, _ := a.getDiskLevels()
+	_, level := a.getDiskLevels()
 	return level == DiskFull || level == DiskLow && a.getLowDiskWritesLocked().committedSize+size > lowDiskAllowance
 }
 
@@ -119,7 +122,7 @@ func (a *attempt) checkDiskSpaceForHistory(decision *message.Decision, replacedS
 	if maxSize == nil || replacedSize <= max(*maxSize, negligibleSize) || len(decision.Drops) > 0 && replacedSize <= lowDiskAllowance {
 		return nil
 	}
-	if level, _ := a.getDiskLevels(); level == DiskAmple && replacedSize < minLargeSize {
+	if majority, _ := a.getDiskLevels(); majority == DiskAmple && replacedSize < minLargeSize {
 		return nil
 	}
 	return message.StatusDiskFull
@@ -127,7 +130,7 @@ func (a *attempt) checkDiskSpaceForHistory(decision *message.Decision, replacedS
 
 // countDiskWriteLocked follows the decision to commit size bytes.
 func (a *attempt) countDiskWriteLocked(size int64) {
-	if level, _ := a.getDiskLevels(); level != DiskAmple {
+	if _, level := a.getDiskLevels(); level != DiskAmple {
 		a.getLowDiskWritesLocked().committedSize += size
 	}
 }
@@ -135,7 +138,7 @@ func (a *attempt) countDiskWriteLocked(size int64) {
 // admitStagedRowsLocked precedes the intents of a two-phase commit, which take disk space before home has checked it.
 // The limit on a schema's size bounds its catalog and its sequences, which a truncation writes.
 func (a *attempt) admitStagedRowsLocked(mutations []message.Mutation) error {
-	level, _ := a.getDiskLevels()
+	_, level := a.getDiskLevels()
 	if level == DiskAmple {
 		return nil
 	}
@@ -155,7 +158,7 @@ func (a *attempt) admitStagedRowsLocked(mutations []message.Mutation) error {
 
 // checkDiskSpaceForCopy precedes the rows of a clone or a restore. Staged rows have no bound, so each voter needs space for them.
 func (a *attempt) checkDiskSpaceForCopy(isStaged bool) error {
-	if majority, highest := a.getDiskLevels(); majority != DiskAmple || isStaged && highest != DiskAmple {
+	if majority, level := a.getDiskLevels(); majority != DiskAmple || isStaged && level != DiskAmple {
 		return message.StatusDiskFull
 	}
 	return nil

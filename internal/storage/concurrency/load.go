@@ -63,7 +63,8 @@ func (l *leader) addLoad(loaded *view, cost admission.Cost, kind loadKind) {
 // RangeLoad is the storage work in one range.
 type RangeLoad struct {
 	RangeID kv.RangeID
-	Cost    admission.Cost
+	// BulkCost is the part of Cost that large requests have caused.
+	Cost, BulkCost admission.Cost
 	// CommitCount is the number of one-phase commits, in which a forwarded statement counts as one.
 	CommitCount int
 	// DelayedCount is the number of short reads that have queued on this node.
@@ -74,8 +75,7 @@ type RangeLoad struct {
 
 // DatabaseLoad is one database's part of a RangeLoad.
 type DatabaseLoad struct {
-	Prefix []byte
-	// BulkCost is the part of Cost that large requests have caused.
+	Prefix         []byte
 	Cost, BulkCost admission.Cost
 	DelayedCount   int
 }
@@ -97,7 +97,8 @@ func (s *Server) TakeLoad() []RangeLoad {
 				Prefix: loaded.tenant.prefix, Cost: admission.Cost(loaded.load.cost.Swap(0)), DelayedCount: int(loaded.load.delayedCount.Swap(0)),
 			}
 			database.BulkCost = min(database.Cost, admission.Cost(loaded.load.bulkCost.Swap(0)))
-			load.Cost, load.DelayedCount = load.Cost+database.Cost, load.DelayedCount+database.DelayedCount
+			load.Cost, load.BulkCost = load.Cost+database.Cost, load.BulkCost+database.BulkCost
+			load.DelayedCount += database.DelayedCount
 			load.Hottest = append(load.Hottest, database)
 		}
 		slices.SortStableFunc(load.Hottest, func(left, right DatabaseLoad) int { return cmp.Compare(right.Cost, left.Cost) })

@@ -101,6 +101,9 @@ func (p *planner) listAvailableFollowers(led *ledRange) []kv.NodeID {
 }
 
 func (p *planner) isWorthMoving(led *ledRange, why reason, source, target kv.NodeID) bool {
+	if why == reasonLoad && p.slowNodes[target] {
+		return false
+	}
 	return p.config.isWorthwhile(offer{Reason: why, RUPerSecond: led.ruPerSecond, SizeBytes: led.size.Bytes, Source: p.getLoad(source)}, p.getLoad(target))
 }
 
@@ -125,7 +128,7 @@ func (p *planner) planLeaderMove(led *ledRange) *action {
 		return nil
 	}
 	group := p.getGroup(led)
-	followers := slices.DeleteFunc(p.listAvailableFollowers(led), func(nodeID kv.NodeID) bool { return !slices.Contains(group, nodeID) })
+	followers := slices.DeleteFunc(p.listAvailableFollowers(led), func(nodeID kv.NodeID) bool { return !slices.Contains(group, nodeID) || p.slowNodes[nodeID] })
 	// A slow node has already given its leaderships to any faster follower, and an election among slow disks takes seconds.
 	if len(followers) == 0 || !p.canBalance(led) || p.hasSlowLog {
 		return nil
@@ -191,7 +194,7 @@ func (p *planner) chooseReplicaMove(led *ledRange, sources []kv.NodeID, why reas
 				relievedID = p.localID
 			}
 			isBetter := best == nil || cmp.Or(compare(best.target, target), compare(source, best.source)) > 0
-			if isBetter && p.isWorthMoving(led, why, relievedID, target) && p.canReceive(led, target) && p.keepsDiversity(voters, source, target) {
+			if isBetter && p.isWorthMoving(led, why, relievedID, target) && p.canReceive(led, target) && p.hasHeadroom(led, target) && p.keepsDiversity(voters, source, target) {
 				best = &action{kind: actionChangeReplicas, source: source, target: target, reason: why}
 			}
 		}
@@ -222,7 +225,7 @@ func (p *planner) planGroupMove(led *ledRange) *action {
 
 func (p *planner) chooseGroupMove(led *ledRange, why reason) *action {
 	for _, target := range p.candidates {
-		if p.isWorthMoving(led, why, p.localID, target) && p.canReceive(led, target) {
+		if p.isWorthMoving(led, why, p.localID, target) && p.canReceive(led, target) && p.hasHeadroom(led, target) {
 			return &action{kind: actionChangeReplicas, source: p.localID, target: target, reason: why}
 		}
 	}

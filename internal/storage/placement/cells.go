@@ -121,21 +121,25 @@ func (p *planner) findMissingCellNode(led *ledRange) kv.NodeID {
 	required, voters := p.listRequiredNodes(led), listVoters(led.descriptor)
 	for _, target := range required {
 		canReplace := func(source kv.NodeID) bool { return p.keepsDiversity(voters, source, target) }
-		if p.canReceive(led, target) && p.isSettled(led) && slices.ContainsFunc(subtractNodes(voters, required), canReplace) {
+		if p.canReceive(led, target) && p.hasHeadroom(led, target) && p.isSettled(led) && slices.ContainsFunc(subtractNodes(voters, required), canReplace) {
 			return target
 		}
 	}
 	return 0
 }
 
-// findCellLeader returns the first node of a range's cell that is this one or an available voter, or zero.
-func (p *planner) findCellLeader(led *ledRange) kv.NodeID {
+// findCellLeader returns the first node of a range's cell that is this one or an available voter, or zero. In place of a slow one it
+// returns the next, or else this node.
+func (p *planner) findCellLeader(led *ledRange) (leaderID kv.NodeID) {
 	for _, nodeID := range p.getCell(led) {
 		if nodeID == p.localID || hasReplica(led.descriptor, nodeID) && p.getHealth(nodeID) == healthAvailable {
-			return nodeID
+			if !p.slowNodes[nodeID] {
+				return nodeID
+			}
+			leaderID = p.localID
 		}
 	}
-	return 0
+	return leaderID
 }
 
 func (p *planner) isOverloaded() bool {
@@ -147,7 +151,7 @@ func (p *planner) isOverloaded() bool {
 func (p *planner) listPreferredFollowers() []kv.NodeID {
 	cells := p.layout.getCells(p.localGroupIndex)
 	if len(cells) == 0 || p.config.PrimaryRUPerSecond < 0 {
-		return nil
+		return p.moveSlowNodesLast(nil)
 	}
 	order := subtractNodes(p.getLocalGroup(), slices.Concat(cells...))
 	for _, members := range cells {
@@ -157,7 +161,7 @@ func (p *planner) listPreferredFollowers() []kv.NodeID {
 			order = append(order, members[1:]...)
 		}
 	}
-	return order
+	return p.moveSlowNodesLast(order)
 }
 
 // rankRole returns 2 for a primary of the local group, 1 for a secondary, and otherwise 0.

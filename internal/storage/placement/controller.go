@@ -12,11 +12,13 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/clock"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
 	"github.com/baltra/baltradb/internal/membership"
+	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/engine"
@@ -51,8 +53,11 @@ type Node struct {
 	// SystemDatabase holds the layout.
 	SystemDatabase kv.Database
 	Engine         *engine.Engine
+	Settings       *clusterconfig.Cache
 	// AllocateRangeID returns an unused ID.
 	AllocateRangeID func(ctx context.Context) (kv.RangeID, error)
+	// ReadProcessorTimes is nil in a simulation.
+	ReadProcessorTimes func() process.ProcessorTimes
 	// CountAction is called after each completed action.
 	CountAction func(kind string)
 }
@@ -62,8 +67,9 @@ type Controller struct {
 	config Config
 	node   Node
 	wakeUp chan struct{}
-	// encodedLoad is the local heartbeatPayload.
-	encodedLoad atomic.Pointer[[]byte]
+	// payload is the local one, except for its part in disk.
+	payload atomic.Pointer[heartbeatPayload]
+	disk    atomic.Pointer[diskReport]
 
 	// mutex guards the fields below and every ledRange.
 	mutex   sync.Mutex
@@ -86,6 +92,10 @@ type Controller struct {
 	monitor                         *healthMonitor
 	// peers is the input of monitor.
 	peers map[kv.NodeID]peerObservation
+	speed speedMonitor
+	// speedTotals is the latest input of speed, and bulkWork the next one's.
+	speedTotals speedSample
+	bulkWork    float64
 
 	leadsSystemRange, isLayoutTaskRunning bool
 	layoutSchedule                        layoutSchedule
@@ -106,11 +116,12 @@ func NewController(config Config, node Node, mux *control.Mux) *Controller {
 		planner: planner{
 			config: config, localID: node.ID, startedAt: now, random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 			loads: map[kv.NodeID]nodeLoad{}, peerReachability: map[kv.NodeID]bool{}, retired: map[kv.NodeID]bool{},
-			avoidedUntil: map[kv.NodeID]time.Duration{},
+			avoidedUntil: map[kv.NodeID]time.Duration{}, disks: map[kv.NodeID]diskReport{}, slowNodes: map[kv.NodeID]bool{},
 		},
 		ranges: map[kv.RangeID]*ledRange{}, reservations: map[reservationKey]reservation{}, isolatedAt: map[string]time.Duration{},
 		departures: map[kv.RangeID]time.Duration{}, monitor: newHealthMonitor(config, node.ID, now), peers: map[kv.NodeID]peerObservation{},
 	}
+	c.disk.Store(&diskReport{})
 	c.planner.degraded = c.monitor.degraded
 	c.planner.setLayout(&layout{})
 	c.withState(func() {})
@@ -144,6 +155,7 @@ func (c *Controller) Run(ctx context.Context) {
 			if isTick {
 				c.observeHealthLocked()
 				c.measureLoadLocked()
+				c.observeSpeedLocked()
 				if nodeIDs := c.choosePolledNodesLocked(); len(nodeIDs) > 0 {
 					group.Go(func() { c.pollLoads(ctx, nodeIDs) })
 				}
@@ -234,6 +246,7 @@ func (c *Controller) updateRangesLocked() {
 	maps.DeleteFunc(c.reservations, func(_ reservationKey, reserved reservation) bool { return now > reserved.expiresAt })
 	maps.DeleteFunc(c.isolatedAt, func(_ string, at time.Duration) bool { return now-at > isolationMovePeriod*c.config.Interval })
 	maps.DeleteFunc(c.departures, func(_ kv.RangeID, expiresAt time.Duration) bool { return now > expiresAt })
+	c.node.Store.GetHeadroomMeter().SetReserved(c.sumReservedBytesLocked())
 	c.holdings = c.measureReplicasLocked(statuses)
 	for rangeID, led := range c.ranges {
 		led.isFragment = c.holdings.fragments[rangeID]

@@ -1,66 +1,81 @@
 package placement
 
 import (
+	"cmp"
 	"context"
+	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
+	"github.com/baltra/baltradb/internal/storage/headroom"
 )
 
-const (
-	diskSampleInterval = 100 * time.Millisecond
-	// A disk is full below maxFullDiskFreeBytes, or a quarter of a smaller one, and low below one and a half times that.
-	maxFullDiskFreeBytes = 2 << 30
-)
+const diskSampleInterval = 100 * time.Millisecond
 
-func getReservedBytes(usage vfs.DiskUsage) uint64 {
-	return min(maxFullDiskFreeBytes, usage.TotalBytes/4)
+// diskReport is what a node's heartbeats say about its disk.
+type diskReport struct {
+	level concurrency.DiskLevel
+	// headroomBytes is headroom.Figure.Bytes.
+	headroomBytes int64
 }
 
-// getMaxHistorySize leaves half of the reserve, and as much as the history for the log and for compactions. It may be negative.
-func getMaxHistorySize(usage vfs.DiskUsage) int64 {
-	return (int64(usage.AvailBytes) - int64(getReservedBytes(usage)/2)) / 2
-}
-
-func getDiskLevel(usage vfs.DiskUsage) concurrency.DiskLevel {
-	switch reservedBytes := getReservedBytes(usage); {
-	case usage.AvailBytes < reservedBytes:
-		return concurrency.DiskFull
-	case usage.AvailBytes < reservedBytes+reservedBytes/2:
-		return concurrency.DiskLow
+func makeDiskReport(figure headroom.Figure) diskReport {
+	report := diskReport{level: concurrency.DiskAmple, headroomBytes: figure.Bytes}
+	if figure.IsFull() {
+		report.level = concurrency.DiskFull
+	} else if figure.IsLow() {
+		report.level = concurrency.DiskLow
 	}
-	return concurrency.DiskAmple
-}
-
-// splitDiskLevel separates the first byte of a result of GetEncodedLoad, which may be empty, from the heartbeatPayload.
-func splitDiskLevel(encoded []byte) (concurrency.DiskLevel, []byte) {
-	if len(encoded) == 0 {
-		return concurrency.DiskAmple, nil
-	}
-	return concurrency.DiskLevel(encoded[0]), encoded[1:]
+	return report
 }
 
 // monitorDisks tells the server how full this node's and its peers' disks are, until ctx ends. It can block on a stalled disk.
 func (c *Controller) monitorDisks(ctx context.Context) {
 	for ; ctx.Err() == nil; <-clock.AfterAligned(diskSampleInterval) {
-		level := concurrency.DiskAmple
-		if usage, err := c.node.Engine.FS.GetDiskUsage(c.node.Engine.Directory); err == nil {
-			level = getDiskLevel(usage)
-			c.node.Server.SetMaxHistorySize(getMaxHistorySize(usage))
+		figure := c.node.Store.GetHeadroomMeter().Measure()
+		report := makeDiskReport(figure)
+		c.node.Server.SetMaxHistorySize(figure.GetHistoryBytes())
+		if previous := c.disk.Swap(&report); report.level > previous.level {
+			c.node.Logger.Warn("the disk is nearly full, so copies and writes are refused",
+				"refuses_small_writes", report.level == concurrency.DiskFull, "headroom_bytes", figure.Bytes)
 		}
-		if previous := c.node.Server.GetDiskLevel(c.node.ID); level > previous {
-			c.node.Logger.Warn("the disk is nearly full, so copies and writes are refused", "refuses_small_writes", level == concurrency.DiskFull)
-		}
-		levels := map[kv.NodeID]concurrency.DiskLevel{c.node.ID: level}
+		levels := map[kv.NodeID]concurrency.DiskLevel{c.node.ID: report.level}
 		for _, peer := range c.node.Store.ListPeers() {
 			if peer.IsLive {
-				levels[peer.NodeID], _ = splitDiskLevel(peer.Load)
+				levels[peer.NodeID] = readDiskLevel(peer.Load)
 			}
 		}
 		c.node.Server.SetDiskLevels(levels)
 	}
+}
+
+// sumReservedBytesLocked returns the size of the replicas that this node has accepted and not yet received.
+func (c *Controller) sumReservedBytesLocked() (reservedBytes int64) {
+	for key, reserved := range c.reservations {
+		if !key.isLeadership {
+			reservedBytes += max(0, reserved.SizeBytes)
+		}
+	}
+	return reservedBytes
+}
+
+// hasHeadroom reports whether a node may accept a range for another reason than a repair. Only the node's own figure is current.
+func (p *planner) hasHeadroom(led *ledRange, nodeID kv.NodeID) bool {
+	disk, isKnown := p.disks[nodeID]
+	return !isKnown || disk.level == concurrency.DiskAmple && disk.headroomBytes >= led.size.Bytes
+}
+
+// planSpaceMove moves a replica from a node without headroom, which holds back the range's heavy writers, to the node of the
+// group that has the most.
+func (p *planner) planSpaceMove(led *ledRange) *action {
+	isAmple := func(nodeID kv.NodeID) bool { return p.disks[nodeID].level == concurrency.DiskAmple }
+	sources := slices.DeleteFunc(listVoters(led.descriptor), isAmple)
+	if len(sources) == 0 || led.isSystem() || !p.hasCurrentLayout() || p.now < led.mergingUntil {
+		return nil
+	}
+	return p.chooseReplicaMove(led, sources, reasonRelocation, func(a, b kv.NodeID) int {
+		return cmp.Compare(p.disks[b].headroomBytes, p.disks[a].headroomBytes)
+	})
 }

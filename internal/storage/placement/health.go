@@ -47,6 +47,7 @@ type healthReport struct {
 type peerObservation struct {
 	isReachable, isLiveInGossip, isLossy bool
 	report                               healthReport
+	delays                               nodeDelays
 }
 
 // linkState describes the heartbeats from one node.

@@ -9,6 +9,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/concurrency"
+	"github.com/baltra/baltradb/internal/storage/headroom"
 )
 
 // groupFaults describes a group of nodes 1 to 5 over time. A nil function means no such fault.
@@ -86,15 +88,29 @@ func TestDegradedNodeIsQuarantinedAfterItsFaultEnds(t *testing.T) {
 }
 
 func TestHeartbeatPayloadRoundTrip(t *testing.T) {
-	expected := heartbeatPayload{nodeLoad{1, 2, 3, 4, 5 << 30, 6 << 30}, healthReport{IsSlow: true, BrokenLinks: []kv.NodeID{7, 300}}}
-	decoded, err := decodeHeartbeatPayload(expected.encode())
+	expected := heartbeatPayload{
+		nodeLoad{1, 2, 3, 4, 5, 6}, healthReport{IsSlow: true, BrokenLinks: []kv.NodeID{7, 8}},
+		diskReport{concurrency.DiskLow, -9 << 30}, speedReport{true, nodeDelays{time.Millisecond, 0, time.Second, time.Microsecond}},
+	}
+	decoded, err := decodeHeartbeatPayload(expected.encode(true))
 	require.NoError(t, err)
 	require.Equal(t, expected, decoded)
+	require.Equal(t, concurrency.DiskLow, readDiskLevel(expected.encode(true)))
+
+	version6 := []byte{1, 1, 2, 3, 4, 5, 6, 1, 0, 7, 8}
+	require.Equal(t, version6, expected.encode(false))
+	decoded, err = decodeHeartbeatPayload(version6)
+	require.NoError(t, err)
+	expected.disk.headroomBytes, expected.speed = headroom.UnlimitedBytes, speedReport{}
+	require.Equal(t, expected, decoded)
+
+	_, err = decodeHeartbeatPayload(nil)
+	require.Error(t, err)
 }
 
 func TestNodeWithoutTheBackupStoreLosesOnlyItsLeaderships(t *testing.T) {
 	monitor, cutOff := newHealthMonitor(DefaultConfig, 1, 0), heartbeatPayload{health: healthReport{IsCutOffFromBackup: true}}
-	payload, err := decodeHeartbeatPayload(cutOff.encode())
+	payload, err := decodeHeartbeatPayload(cutOff.encode(true))
 	require.NoError(t, err)
 	peers := map[kv.NodeID]peerObservation{2: {isReachable: true}, 3: {isReachable: true, report: payload.health}}
 	now := DefaultConfig.Interval

@@ -5,49 +5,17 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/baltra/baltradb/internal/codec"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 )
 
-// heartbeatPayload is what a node's heartbeats tell its peers.
-type heartbeatPayload struct {
-	load   nodeLoad
-	health healthReport
-}
-
-func (h heartbeatPayload) encode() []byte {
-	var encoded []byte
-	for _, field := range [...]int{
-		h.load.ReplicaCount, h.load.LeaderCount, int(h.load.RUPerSecond), h.load.GroupReplicaCount, int(h.load.SizeBytes), int(h.load.GroupSizeBytes),
-	} {
-		encoded = codec.AppendUint(encoded, field)
-	}
-	encoded = codec.AppendBool(codec.AppendBool(encoded, h.health.IsSlow), h.health.IsCutOffFromBackup)
-	for _, nodeID := range h.health.BrokenLinks {
-		encoded = codec.AppendUint(encoded, nodeID)
-	}
-	return encoded
-}
-
-func decodeHeartbeatPayload(encoded []byte) (heartbeatPayload, error) {
-	decoder := codec.NewDecoder(encoded)
-	payload := heartbeatPayload{load: nodeLoad{
-		ReplicaCount: int(decoder.ReadUint()), LeaderCount: int(decoder.ReadUint()),
-		RUPerSecond: float64(decoder.ReadUint()), GroupReplicaCount: int(decoder.ReadUint()),
-		SizeBytes: int64(decoder.ReadUint()), GroupSizeBytes: int64(decoder.ReadUint()),
-	}}
-	payload.health.IsSlow, payload.health.IsCutOffFromBackup = decoder.ReadBool(), decoder.ReadBool()
-	for decoder.HasMore() && decoder.Err() == nil {
-		payload.health.BrokenLinks = append(payload.health.BrokenLinks, kv.NodeID(decoder.ReadUint()))
-	}
-	return payload, decoder.Err()
-}
-
 // GetEncodedLoad returns the payload of this node's heartbeats. It does not block.
 func (c *Controller) GetEncodedLoad() []byte {
-	return slices.Concat([]byte{byte(c.node.Server.GetDiskLevel(c.node.ID))}, *c.encodedLoad.Load())
+	payload := *c.payload.Load()
+	payload.disk = *c.disk.Load()
+	return payload.encode(c.node.Settings.IsActive(clusterconfig.NodeReportVersion))
 }
 
 func (c *Controller) handleGetLoad(context.Context, control.None) ([]byte, error) {
@@ -58,13 +26,16 @@ func (c *Controller) handleGetLoad(context.Context, control.None) ([]byte, error
 func (c *Controller) updatePeersLocked() {
 	p := &c.planner
 	clear(p.loads)
+	clear(p.disks)
+	clear(p.slowNodes)
+	p.disks[c.node.ID], p.slowNodes[c.node.ID] = *c.disk.Load(), c.speed.report.isSlow
 	clear(p.peerReachability)
 	clear(c.peers)
 	observeNode := func(nodeID kv.NodeID, isReachable bool, encoded []byte) peerObservation {
 		observation := peerObservation{isReachable: isReachable, isLiveInGossip: p.getMember(nodeID).IsLive}
-		_, encoded = splitDiskLevel(encoded)
 		if payload, err := decodeHeartbeatPayload(encoded); err == nil {
-			p.loads[nodeID], observation.report = payload.load, payload.health
+			p.loads[nodeID], p.disks[nodeID], observation.report = payload.load, payload.disk, payload.health
+			p.slowNodes[nodeID], observation.delays = payload.speed.isSlow, payload.speed.delays
 		}
 		return observation
 	}
@@ -99,7 +70,7 @@ func (c *Controller) updateLocalLoadLocked() {
 		load.GroupReplicaCount = max(load.GroupReplicaCount, c.planner.loads[nodeID].ReplicaCount)
 	}
 	c.planner.loads[c.node.ID] = load
-	c.encodedLoad.Store(new(heartbeatPayload{load: load, health: c.monitor.report}.encode()))
+	c.payload.Store(&heartbeatPayload{load: load, health: c.monitor.report, speed: c.speed.report})
 }
 
 func (c *Controller) measureLoadLocked() {
@@ -112,7 +83,7 @@ func (c *Controller) measureLoadLocked() {
 	c.measuredAt = now
 	measured, node := map[kv.RangeID]concurrency.RangeLoad{}, nodeSample{seconds: seconds}
 	for _, load := range c.node.Server.TakeLoad() {
-		measured[load.RangeID] = load
+		measured[load.RangeID], c.bulkWork = load, c.bulkWork+load.BulkCost.ToRequestUnits()
 		node.ruPerSecond, node.delayedCount = node.ruPerSecond+load.Cost.ToRequestUnits()/seconds, node.delayedCount+load.DelayedCount
 	}
 	for rangeID, led := range c.ranges {

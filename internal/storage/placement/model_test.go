@@ -35,6 +35,8 @@ type model struct {
 	bulkLoads map[string]bool
 	// delayedCount is the number of delayed reads on each node in each interval.
 	delayedCount int
+	disks        map[kv.NodeID]diskReport
+	slowNodes    map[kv.NodeID]bool
 	planners     map[kv.NodeID]*planner
 	// loads follows the actions of the current interval.
 	loads        map[kv.NodeID]nodeLoad
@@ -214,7 +216,7 @@ func (m *model) run(duration time.Duration) (actionCount int) {
 			}
 			p := &planner{
 				config: m.config, localID: member.NodeID, random: m.random, now: m.now, topology: known, loads: staleLoads, degraded: m.degraded,
-				hasSlowLog: m.hasSlowLogs, withinCapacityAt: m.now,
+				hasSlowLog: m.hasSlowLogs, withinCapacityAt: m.now, disks: m.disks, slowNodes: m.slowNodes,
 			}
 			if previous := m.planners[p.localID]; previous != nil {
 				p.budget, p.withinCapacityAt = previous.budget, previous.withinCapacityAt

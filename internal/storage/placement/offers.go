@@ -5,12 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/headroom"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -20,10 +20,6 @@ const (
 	// A reservation expires, because its sender may have failed. The sender of a replica renews it.
 	reservationLifetime = 3 * time.Second
 	callTimeout         = 2 * time.Second
-	// maxReservedDiskBytes is kept free of new replicas, or a tenth of a smaller disk.
-	maxReservedDiskBytes = 2 << 30
-	// diskSpaceFactor covers a new replica's history, and the log from which it catches up.
-	diskSpaceFactor = 2
 	// avoidancePeriod is the number of intervals for which a node that is unfit or did not answer gets no further replica.
 	avoidancePeriod = 20
 )
@@ -111,10 +107,10 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 	if !proposed.IsLeadership && slices.ContainsFunc(c.node.Store.ListRanges(proposed.Span), proposed.isBlockedBy) {
 		return offerOverlaps, nil
 	}
-	var freeBytes int64
+	var figure headroom.Figure
 	var lacksSpace bool
 	if !proposed.IsLeadership {
-		freeBytes, lacksSpace = c.measureFreeBytes(), c.node.Store.LacksSnapshotSpace(proposed.RangeID)
+		figure, lacksSpace = c.node.Store.GetHeadroomMeter().Measure(), c.node.Store.LacksSnapshotSpace(proposed.RangeID)
 	}
 	c.withState(func() {
 		p := &c.planner
@@ -122,17 +118,17 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 		key := reservationKey{rangeID: proposed.RangeID, isLeadership: proposed.IsLeadership}
 		_, isRenewal := c.reservations[key]
 		incomingCount := 0
-		for other, reserved := range c.reservations {
-			if !other.isLeadership {
-				incomingCount, freeBytes = incomingCount+1, freeBytes-diskSpaceFactor*reserved.SizeBytes
-			}
+		for other := range c.reservations {
+			incomingCount += countIf(!other.isLeadership)
 		}
+		isRepair := proposed.Reason == reasonRequired || proposed.Reason == reasonLastResort
+		hasSpace := figure.WithReserved(c.sumReservedBytesLocked()).FitsReplica(proposed.SizeBytes, isRepair)
 		isNewReplica := !proposed.IsLeadership && !isRenewal
 		isFit := p.getHealth(p.localID) == healthAvailable || proposed.Reason == reasonLastResort && p.isOnlyDegraded(p.localID)
 		// A replica on a withheld node never catches up, and its addition keeps the range from any other.
 		isFit = isFit && (proposed.IsLeadership || !c.node.Store.IsWithheld())
 		switch {
-		case !isFit || lacksSpace || isNewReplica && (freeBytes < diskSpaceFactor*proposed.SizeBytes || c.holdings.replicaCount >= c.config.MaxNodeReplicas):
+		case !isFit || lacksSpace || isNewReplica && (!hasSpace || c.holdings.replicaCount >= c.config.MaxNodeReplicas):
 			answer = offerUnfit
 		case !c.config.isWorthwhile(proposed, p.getLoad(p.localID)) || isNewReplica && incomingCount >= maxIncomingReplicaCount:
 			answer = offerRefused
@@ -145,13 +141,4 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 		}
 	})
 	return answer, nil
-}
-
-// measureFreeBytes returns the space for new replicas, which is unlimited if the filesystem does not tell its usage.
-func (c *Controller) measureFreeBytes() int64 {
-	usage, err := c.node.Engine.FS.GetDiskUsage(c.node.Engine.Directory)
-	if err != nil {
-		return math.MaxInt64
-	}
-	return int64(usage.AvailBytes) - int64(min(maxReservedDiskBytes, usage.TotalBytes/10))
 }

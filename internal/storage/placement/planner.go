@@ -27,7 +27,7 @@ type reason string
 const (
 	reasonRequired          reason = "required"            // Repair, drain or merge: only a busy target refuses.
 	reasonLastResort        reason = "last_resort"         // Repair without an available target: a degraded one accepts too.
-	reasonRelocation        reason = "relocation"          // To the range's group or cell.
+	reasonRelocation        reason = "relocation"          // To the range's group or cell, or from a node without headroom.
 	reasonReplicaCount      reason = "replica_count"       // Within a group.
 	reasonGroupReplicaCount reason = "group_replica_count" // To another group.
 	reasonPrimary           reason = "primary"             // To the leader of the range's cell.
@@ -90,6 +90,8 @@ type planner struct {
 	topology       topology
 	// loads holds the local node's current load and the last known loads of some others.
 	loads map[kv.NodeID]nodeLoad
+	// disks has the same nodes.
+	disks map[kv.NodeID]diskReport
 	// layout is empty until one has been read or fetched, and localGroupIndex is this node's group in it.
 	layout          *layout
 	localGroupIndex int
@@ -101,6 +103,8 @@ type planner struct {
 	peerReachability map[kv.NodeID]bool
 	// degraded is the healthMonitor's verdict.
 	degraded map[kv.NodeID]degradation
+	// slowNodes holds each node's speedReport.isSlow.
+	slowNodes map[kv.NodeID]bool
 	// hasSlowLog is replica.Store.HasSlowLog.
 	hasSlowLog bool
 	// avoidedUntil holds the nodes that failed to take a replica, and are not chosen as targets meanwhile.
@@ -146,7 +150,7 @@ func (p *planner) planActions(ranges []*ledRange) []*action {
 // planRange returns the most urgent action for a range, or nil.
 func (p *planner) planRange(led *ledRange) *action {
 	for _, plan := range []func(*ledRange) *action{
-		p.planIsolation, p.planRepair, p.planSizeSplit, p.planAlignment, p.planRelocation, p.planSlotSplit,
+		p.planIsolation, p.planRepair, p.planSlowHandover, p.planSizeSplit, p.planAlignment, p.planSpaceMove, p.planRelocation, p.planSlotSplit,
 		p.planLeaderMove, p.planMerge, p.planReplicaMove, p.planGroupMove, p.planSizeMove,
 	} {
 		if planned := plan(led); planned != nil {

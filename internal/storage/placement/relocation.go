@@ -126,7 +126,7 @@ func (p *planner) planRelocation(led *ledRange) *action {
 		planned.source = p.localID
 	}
 	planned.target = cmp.Or(planned.target, p.chooseTarget(led, group, func(target kv.NodeID) bool {
-		return slices.ContainsFunc(outside, func(source kv.NodeID) bool { return p.keepsDiversity(voters, source, target) })
+		return p.hasHeadroom(led, target) && slices.ContainsFunc(outside, func(source kv.NodeID) bool { return p.keepsDiversity(voters, source, target) })
 	}))
 	if planned.target == 0 {
 		return nil

@@ -83,7 +83,8 @@ func (p *planner) listStayingVoters(voters []kv.NodeID) []kv.NodeID {
 	})
 }
 
-// planHandover moves the leadership to the least loaded available follower, preferably in the range's cell or group.
+// planHandover moves the leadership to the least loaded available follower, preferably one that is not slow, and then one in
+// the range's cell or group.
 func (p *planner) planHandover(led *ledRange) *action {
 	followers := p.listAvailableFollowers(led)
 	if len(followers) == 0 {
@@ -91,7 +92,7 @@ func (p *planner) planHandover(led *ledRange) *action {
 	}
 	group, members := p.getGroup(led), p.getCell(led)
 	rankNode := func(nodeID kv.NodeID) int {
-		return countIf(slices.Contains(group, nodeID)) + countIf(slices.Contains(members, nodeID))
+		return countIf(slices.Contains(group, nodeID)) + countIf(slices.Contains(members, nodeID)) - 3*countIf(p.slowNodes[nodeID])
 	}
 	target := slices.MinFunc(followers, func(a, b kv.NodeID) int {
 		return cmp.Or(rankNode(b)-rankNode(a), p.compareScores(a, b))

@@ -25,6 +25,8 @@ type Config struct {
 	OnRangeChange func(status RangeStatus)
 	// OnLogWrite, if set, is called with the duration of each write and sync of the log.
 	OnLogWrite func(duration time.Duration)
+	// OnSnapshot, if set, is called with the logical size of each installed snapshot.
+	OnSnapshot func(sizeBytes int64)
 	// SampleReads, if set, is called once per tick. It returns the number of ticks for which a read of the disk has been running.
 	SampleReads func() (tickCount int)
 	// OnReadStall, if set, is called when HasStalledRead becomes true.

@@ -125,7 +125,7 @@ func (s *Store) startLogWrite() {
 // reportLogWrite passes a durable frame to the loop.
 func (s *Store) reportLogWrite(frame *raftlog.Frame, startTime time.Duration) {
 	duration := s.config.Clock.Now() - startTime
-	s.slowness.lastWriteDuration.Store(int64(duration))
+	s.slowness.recordWrite(duration)
 	if s.config.OnLogWrite != nil {
 		s.config.OnLogWrite(duration)
 	}

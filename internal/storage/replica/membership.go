@@ -156,7 +156,7 @@ func (s *Store) makeTransfer(nodeID kv.NodeID) func(r *replica) (bool, error) {
 			return false, fmt.Errorf("node %d: %w", nodeID, ErrReplicaBehind)
 		}
 		r.isTransferring = true
-		if (r.leadership.proposedCount == 0 || s.IsSlow()) && r.getProgress(member.ReplicaID).Match == r.log.GetLastIndex() {
+		if (r.leadership.proposedCount == 0 || s.slowness.isLate.Load()) && r.getProgress(member.ReplicaID).Match == r.log.GetLastIndex() {
 			r.operation.endsWithLeadership = true
 			s.sendRaftMessage(r, raftRecord, makeRaftMessage(raftpb.MsgTimeoutNow, r.id, member.ReplicaID, r.term.Load()))
 		}

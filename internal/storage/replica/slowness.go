@@ -10,7 +10,10 @@ import (
 const (
 	// A tick is late if the log write, a read of the disk or the tick itself is delayed by more than maxDelay.
 	maxDelay = 150 * time.Millisecond
-	// A node is slow once it has had slowScore more late ticks than others, and for slowHoldTicks after that.
+	// SlowDelayFactor is the multiple of its peers' delay from which a node's own counts as slow.
+	SlowDelayFactor = 3
+	// A node is late once it has had slowScore more late ticks than others, and for slowHoldTicks after that. It is also slow if
+	// its peers are not as late.
 	slowScore     = 10
 	slowHoldTicks = int(10 * time.Second / tickInterval)
 	// maxScoreStep keeps one pause of the process from making the node slow.
@@ -21,12 +24,44 @@ const (
 
 // slownessMonitor finds out that this node still answers, but is too slow to lead.
 type slownessMonitor struct {
-	isSlow atomic.Bool
+	// isSlow implies isLate.
+	isLate, isSlow atomic.Bool
+	// These are the arguments of SetPeerDelays.
+	peerWriteDuration, peerTickDelay atomic.Int64
+	// These are the fields of DelayTotals.
+	totalWriteTime, totalWriteCount, totalTickDelay, totalTickCount atomic.Int64
 	// lastWriteDuration is that of the last log write. The writer's goroutine sets it.
 	lastWriteDuration atomic.Int64
 	lastTickTime      time.Duration
 	// 0 <= score <= slowScore.
-	score, slowUntilTick int
+	score, lateUntilTick, slowUntilTick int
+}
+
+// DelayTotals holds sums since the store's start.
+type DelayTotals struct {
+	LogWriteTime, TickDelay  time.Duration
+	LogWriteCount, TickCount int64
+}
+
+// GetDelayTotals does not block.
+func (s *Store) GetDelayTotals() DelayTotals {
+	m := &s.slowness
+	return DelayTotals{
+		LogWriteTime: time.Duration(m.totalWriteTime.Load()), LogWriteCount: m.totalWriteCount.Load(),
+		TickDelay: time.Duration(m.totalTickDelay.Load()), TickCount: m.totalTickCount.Load(),
+	}
+}
+
+// SetPeerDelays records the usual duration of a peer's log write, and the delay of its ticks. Each is zero if it is unknown.
+func (s *Store) SetPeerDelays(writeDuration, tickDelay time.Duration) {
+	s.slowness.peerWriteDuration.Store(int64(writeDuration))
+	s.slowness.peerTickDelay.Store(int64(tickDelay))
+}
+
+func (m *slownessMonitor) recordWrite(duration time.Duration) {
+	m.lastWriteDuration.Store(int64(duration))
+	m.totalWriteTime.Add(int64(duration))
+	m.totalWriteCount.Add(1)
 }
 
 func (m *slownessMonitor) getLastWriteDuration() time.Duration {
@@ -38,12 +73,14 @@ func (s *Store) getWriteTickCount() int {
 	return min(stallTicks, max(s.logWriter.writeTickCount-1, int(s.slowness.getLastWriteDuration()/tickInterval)))
 }
 
-// IsSlow reports whether this node's disk or processor has recently delayed replication for a second. Such a node gives
-// its leaderships to the peers that are not slow.
+// IsSlow reports whether this node's disk or processor has recently delayed replication for a second, and much more than
+// its peers'. Such a node gives its leaderships to the peers that are not slow.
 func (s *Store) IsSlow() bool { return s.slowness.isSlow.Load() }
 
-// HasSlowLog reports whether this node is slow, and its log writes would make an election take over half a second.
-func (s *Store) HasSlowLog() bool { return s.IsSlow() && s.slowness.getLastWriteDuration() > maxDelay }
+// HasSlowLog reports whether this node's log writes would make an election take over half a second, whatever those of its peers do.
+func (s *Store) HasSlowLog() bool {
+	return s.slowness.isLate.Load() && s.slowness.getLastWriteDuration() > maxDelay
+}
 
 func (s *Store) isNodeSlow(nodeID kv.NodeID) bool {
 	if found, exists := s.peers.byID.Get(nodeID); exists {
@@ -57,9 +94,11 @@ func (s *Store) tickSlowness() {
 	tickDelay, writeDelay := now-monitor.lastTickTime-tickInterval, monitor.getLastWriteDuration()
 	readDelay := time.Duration(s.readTickCount.Load()) * tickInterval
 	monitor.lastTickTime = now
+	monitor.totalTickDelay.Add(int64(max(0, tickDelay)))
+	monitor.totalTickCount.Add(1)
 	if s.logWriter.isWriting {
 		writeDelay = max(writeDelay, now-s.logWriter.startTime)
-	} else if writeDelay > maxDelay || s.IsSlow() && s.tickCount%diskProbeTicks == 0 {
+	} else if writeDelay > maxDelay || monitor.isLate.Load() && s.tickCount%diskProbeTicks == 0 {
 		s.saveDiskVersions()
 	}
 	switch {
@@ -71,8 +110,14 @@ func (s *Store) tickSlowness() {
 		monitor.score = max(0, monitor.score-1)
 	}
 	if monitor.score >= slowScore {
-		monitor.score, monitor.slowUntilTick = slowScore, s.tickCount+slowHoldTicks
+		monitor.score, monitor.lateUntilTick = slowScore, s.tickCount+slowHoldTicks
+		maxWriteDelay := max(maxDelay, SlowDelayFactor*time.Duration(monitor.peerWriteDuration.Load()))
+		maxTickDelay := max(maxDelay, SlowDelayFactor*time.Duration(monitor.peerTickDelay.Load()))
+		if writeDelay > maxWriteDelay || tickDelay > maxTickDelay || readDelay > maxDelay {
+			monitor.slowUntilTick = monitor.lateUntilTick
+		}
 	}
+	monitor.isLate.Store(s.tickCount < monitor.lateUntilTick)
 	isSlow := s.tickCount < monitor.slowUntilTick
 	if wasSlow := monitor.isSlow.Swap(isSlow); isSlow && !wasSlow {
 		s.config.Logger.Warn("this node is slow, and gives up its leaderships; check its disk and its CPU load",

@@ -295,6 +295,9 @@ func (s *Store) finishInstallation(incoming *incomingSnapshot) {
 	s.config.Application.ObserveState(r.applicationState)
 	s.acknowledgeState(r, incoming.leaderID, incoming.term, state.appliedIndex, state.appliedTerm)
 	s.config.Logger.Info("installed a snapshot", "range_id", r.rangeID, "index", r.appliedIndex, "size_bytes", r.sizeBytes)
+	if s.config.OnSnapshot != nil {
+		s.config.OnSnapshot(r.sizeBytes)
+	}
 	s.finishIncomingSnapshot(incoming, snapshotDone)
 }
 

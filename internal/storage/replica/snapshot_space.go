@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"sync"
 	"syscall"
 	"time"
@@ -13,6 +12,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/storage/engine"
+	"github.com/baltra/baltradb/internal/storage/headroom"
 )
 
 // A snapshot takes disk space beside the replica that it replaces, and a node exits when its disk is full. The range's size
@@ -20,12 +20,8 @@ import (
 // transfer that has not fitted sets a lower bound for the next ones.
 
 const (
-	// Snapshots leave maxSnapshotReserveBytes free, or an eighth of a smaller disk. That is half of what writes leave, so a node
-	// that refuses writes can still catch up with deletions.
-	maxSnapshotReserveBytes = 1 << 30
-	// A small snapshot may restore a range's majority at little risk. It leaves minSnapshotReserveBytes, or a quarter of the full
-	// reserve if that is more, plus snapshotReserveFactor times its size. The minimum covers new log segments and a flush.
-	minSnapshotReserveBytes, snapshotReserveFactor = 128 << 20, 8
+	// largeSnapshotBytes is a size at which a snapshot gets no exception from the reserve.
+	largeSnapshotBytes = 1 << 30
 	// transferRetryDelay is how long a receiver refuses a range's offers after a failure.
 	transferRetryDelay = 3 * time.Second
 	// transferFailureLifetime bounds the use of a lower bound, because a range shrinks as its history expires.
@@ -70,21 +66,18 @@ func (f *transferFailures) removeFailure(rangeID kv.RangeID) {
 	delete(f.byRangeID, rangeID)
 }
 
-// measureSnapshotSpace returns the free bytes above the reserve of a snapshot of sizeBytes. They are unlimited if the filesystem does
-// not tell its usage.
-func measureSnapshotSpace(fs vfs.FS, directory string, sizeBytes int64) int64 {
-	usage, err := fs.GetDiskUsage(directory)
-	if err != nil {
-		return math.MaxInt64
-	}
-	fullReserveBytes := int64(min(maxSnapshotReserveBytes, usage.TotalBytes/8))
-	reserveBytes := min(fullReserveBytes, max(minSnapshotReserveBytes, fullReserveBytes/4)+snapshotReserveFactor*sizeBytes)
-	return int64(min(usage.AvailBytes, math.MaxInt64)) - reserveBytes
+// GetHeadroomMeter returns the meter of the node's disk, whose compaction debt the store keeps current.
+func (s *Store) GetHeadroomMeter() *headroom.Meter { return &s.headroom }
+
+// measureCongestion reports whether bulk writers should wait for this node. It may wait for the disk.
+func (s *Store) measureCongestion() bool {
+	s.headroom.SetDebt(s.config.Engine.MeasureCompactionDebt())
+	return s.config.Engine.IsCongested() || engine.IsHeapCongested() || s.headroom.HasDebt() && s.headroom.Measure().AwaitsCompactions()
 }
 
 // RemoveSnapshotsFromFullDisk precedes engine.Open, which needs free space. directory is engine.Options.Directory.
 func RemoveSnapshotsFromFullDisk(fs vfs.FS, directory string) error {
-	if measureSnapshotSpace(fs, directory, maxSnapshotReserveBytes) > 0 {
+	if meter := (&headroom.Meter{FS: fs, Directory: directory}); meter.Measure().GetSnapshotBytes(largeSnapshotBytes) > 0 {
 		return nil
 	}
 	lock, err := engine.LockDirectory(fs, directory)
@@ -103,7 +96,7 @@ func (s *Store) LacksSnapshotSpace(rangeID kv.RangeID) bool {
 func (s *Store) checkSnapshotSpace(rangeID kv.RangeID, writtenBytes int64) error {
 	failure, _ := s.snapshots.failures.findFailure(rangeID, s.config.Clock.Now())
 	sizeBytes := max(writtenBytes, failure.requiredBytes)
-	if availableBytes := measureSnapshotSpace(s.config.Engine.FS, s.config.Engine.Directory, sizeBytes); availableBytes <= failure.requiredBytes {
+	if availableBytes := s.headroom.Measure().GetSnapshotBytes(sizeBytes); availableBytes <= failure.requiredBytes {
 		return fmt.Errorf("%w: %d bytes are free above the reserve; enlarge the disk, add storage nodes or delete data", syscall.ENOSPC, max(0, availableBytes))
 	}
 	return nil
@@ -122,7 +115,7 @@ func (s *Store) writeSnapshotMessage(incoming *incomingSnapshot, message []byte)
 	// A snapshot of one batch is no larger than a few log entries.
 	if incoming.hasTables || incoming.isResumable || incoming.nextNumber > maxBufferedChunkCount {
 		// The size takes one call per table, so it is measured only below the full reserve.
-		if err = s.checkSnapshotSpace(rangeID, maxSnapshotReserveBytes); err != nil {
+		if err = s.checkSnapshotSpace(rangeID, largeSnapshotBytes); err != nil {
 			err = s.checkSnapshotSpace(rangeID, incoming.data.sumFileBytes())
 		}
 		if err == nil {

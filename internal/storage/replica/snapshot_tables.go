@@ -47,8 +47,9 @@ type tableReader struct {
 // beginTableExport follows openEngineSnapshot. It returns nil for a small range, without space for the rewritten tables, and while a
 // table is corrupt, because a stream of keys skips the deleted ones.
 func (s *Store) beginTableExport(r *replica) *tableSource {
+	const minExportFreeBytes = 1 << 30
 	storageEngine := s.config.Engine
-	if r.sizeBytes < int64(s.config.SnapshotTableBytes) || s.freeDiskBytes.Load() < maxSnapshotReserveBytes || storageEngine.HasSuspectTables() {
+	if r.sizeBytes < int64(s.config.SnapshotTableBytes) || s.freeDiskBytes.Load() < minExportFreeBytes || storageEngine.HasSuspectTables() {
 		return nil
 	}
 	export, err := storageEngine.BeginExport(storageEngine.FS.PathJoin(s.getSnapshotDirectory(), fmt.Sprintf("outgoing-%016x", s.random.Uint64())))

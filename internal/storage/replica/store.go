@@ -16,6 +16,7 @@ import (
 	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/storage/headroom"
 	"github.com/baltra/baltradb/internal/storage/raftlog"
 )
 
@@ -43,6 +44,7 @@ type Store struct {
 	isServing atomic.Bool
 	// freeDiskBytes is measured with each checkpoint.
 	freeDiskBytes atomic.Int64
+	headroom      headroom.Meter
 	// readTickCount is the last result of Config.SampleReads.
 	readTickCount atomic.Int64
 	// hasWritten means that the engine has been written since isEngineCongested was computed.
@@ -122,6 +124,7 @@ func Open(config Config) (*Store, error) {
 	store.confirmer.initialize(store)
 
 	fs := config.Engine.FS
+	store.headroom.FS, store.headroom.Directory = fs, config.Engine.Directory
 	log, err := raftlog.Open(fs, fs.PathJoin(config.Engine.Directory, LogDirectoryName), config.LogSegmentBytes)
 	if err != nil {
 		return nil, err

@@ -8,7 +8,6 @@ import (
 
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/storage/engine"
 )
 
 const (
@@ -45,9 +44,9 @@ func (s *Store) handleTimer() {
 		return
 	}
 	defer s.congestionMutex.Unlock()
-	if s.hasWritten.Swap(false) || s.isEngineCongested.Load() {
+	if s.hasWritten.Swap(false) || s.isEngineCongested.Load() || s.headroom.HasDebt() {
 		s.runGuarded(func() error {
-			s.isEngineCongested.Store(s.config.Engine.IsCongested() || engine.IsHeapCongested())
+			s.isEngineCongested.Store(s.measureCongestion())
 			return nil
 		})
 	}
