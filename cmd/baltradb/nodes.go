@@ -21,6 +21,7 @@ import (
 	"github.com/baltra/baltradb/internal/querynode"
 	"github.com/baltra/baltradb/internal/readcache"
 	"github.com/baltra/baltradb/internal/storage"
+	"github.com/baltra/baltradb/internal/storage/placement"
 	"github.com/baltra/baltradb/internal/storagenode"
 	"github.com/baltra/baltradb/internal/tenant"
 )
@@ -89,7 +90,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		Backup:              backupConfig,
 		BackupBacklogLimit:  int(c.BackupBacklogLimit),
 		Placement:           c.Placement.makeConfig(),
-		ReadProcessorTimes:  process.ReadProcessorTimes,
+		ReadProcessorTimes:  placement.ReadProcessorTimes,
 		Logger:              logger,
 		Registerer:          registry,
 		SetHealthCheck:      func(check func() error) { checkHealth.Store(&check) },

@@ -21,7 +21,6 @@ import (
 	"github.com/baltra/baltradb/internal/control"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/network"
-	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/placement"
 	"github.com/baltra/baltradb/internal/storage/replica"
@@ -71,7 +70,7 @@ type Config struct {
 	AdjustStoreConfig  func(*replica.Config)
 	AdjustServerConfig func(*concurrency.Config)
 	// ReadProcessorTimes, if set, lets the node find out that it is short of CPU time.
-	ReadProcessorTimes func() process.ProcessorTimes
+	ReadProcessorTimes func() placement.ProcessorTimes
 	// MapAddress is rpc.Config.MapAddress.
 	MapAddress func(address string) string
 

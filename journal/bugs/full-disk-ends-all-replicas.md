@@ -9,7 +9,7 @@ storage nodes. Ordinary inserts under a large budget did the same.
 that writes more than 1 MiB in 10 s gets `53100`, so light neighbors continue. Below 2 GiB, or a quarter, only deletions and drops pass.
 
 The level of a range is that of a majority of its live voters. Using the fullest one would let a single disk that something else has filled stop
-writes that two healthy replicas can serve. A large copy does need space on every voter.
+writes that two healthy replicas can serve. A large copy does need space on every voter, and since [the headroom](../disk-headroom.md) so does a heavy writer.
 
 Another tester (a model) then filled a disk in two ways. A `TRUNCATE` exempted an insert of 64 KiB in its transaction; a drop now exempts at most 1 KiB of growth. And a `DELETE` copies
 its rows to history after its commit; it now gets `53100` unless they fit twice into the home leader's free space above half of the reserve.

@@ -18,7 +18,6 @@ import (
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
 	"github.com/baltra/baltradb/internal/membership"
-	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/rpc"
 	"github.com/baltra/baltradb/internal/storage/concurrency"
 	"github.com/baltra/baltradb/internal/storage/engine"
@@ -57,7 +56,7 @@ type Node struct {
 	// AllocateRangeID returns an unused ID.
 	AllocateRangeID func(ctx context.Context) (kv.RangeID, error)
 	// ReadProcessorTimes is nil in a simulation.
-	ReadProcessorTimes func() process.ProcessorTimes
+	ReadProcessorTimes func() ProcessorTimes
 	// CountAction is called after each completed action.
 	CountAction func(kind string)
 }

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -57,7 +56,7 @@ type speedReport struct {
 type speedSample struct {
 	elapsed   time.Duration
 	store     replica.DelayTotals
-	processor process.ProcessorTimes
+	processor ProcessorTimes
 	// bulkWork is that of the large requests that the node has served, in request units.
 	bulkWork float64
 }

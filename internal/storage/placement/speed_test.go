@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/kv"
-	"github.com/baltra/baltradb/internal/process"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -16,7 +15,7 @@ func makeSpeedSample(adjust func(*speedSample)) speedSample {
 	sample := speedSample{
 		elapsed:   time.Second,
 		store:     replica.DelayTotals{LogWriteTime: 100 * time.Millisecond, LogWriteCount: 100, TickDelay: 10 * time.Millisecond, TickCount: 10},
-		processor: process.ProcessorTimes{Running: time.Second, Waiting: 300 * time.Millisecond, Busy: 2 * time.Second, Stolen: 100 * time.Millisecond, CoreCount: 4},
+		processor: ProcessorTimes{Running: time.Second, Waiting: 300 * time.Millisecond, Busy: 2 * time.Second, Stolen: 100 * time.Millisecond, CoreCount: 4},
 	}
 	adjust(&sample)
 	return sample

@@ -1,0 +1,34 @@
+# Slow nodes, by comparison with their peers
+
+## Problem
+
+A node was slow only above a fixed 150 ms. A primary whose syncs took 100 ms counted as healthy, gave its neighbors a p99 of 197 ms, and even took its leaderships back. A machine that lost 1.8 cores to its host
+kept leading. In a bulk load, a node with syncs of 148 to 193 ms was degraded, and lost its replicas. All of these figures are inherited.
+
+## Options
+
+These were judged by argument.
+
+| Option | Finding |
+| --- | --- |
+| Commit on any majority | It helps only with the disk. A leader also evaluates, and its own log must be durable before it applies. |
+| Compare request latency or CPU load | A primary always has more than its followers, and its successor then does. |
+| Degrade a slow node | Its replicas would move after 30 s and return after 10 minutes, for a fault that comes and goes on virtual machines. |
+| Let each peer judge | Their samples differ, so a leadership could go back and forth between two verdicts. |
+| **Each node compares its own delays per unit of work, and publishes its verdict** | Below |
+
+## Decision
+
+- **Four delays.** Steal time and the threads' wait for a core miss a paused process, which the timers' lateness shows. That in turn can miss a competitor, because Linux prefers a thread that wakes.
+- **The upper median of the peers,** so that idle nodes, or a fault of half of the group, make nobody slow.
+- **A node's own load is no evidence.** While it serves bulk writes, only steal time counts. While it uses 60% of its cores, only that and the log do.
+- **Raw samples decide, and smoothed ones are published.** One pause of 2 s would keep a smoothed delay above its minimum for the four samples.
+- **An exponential hold.** A delay can vanish once the node leads nothing. Such a node then leads for 4 s at intervals that grow from 30 s to 16 minutes, eight times in the first hour.
+
+The store's check for 150 ms remains, because it hands over within 1.1 s and tells placement that elections are slow. It now makes a node slow, and so degraded, only at three times its peers' delay.
+
+**Still open.** A machine with a slow disk or a long run queue keeps leading while it serves a bulk load, unless its delay reaches 150 ms.
+
+## Measurements
+
+MEASURE3
