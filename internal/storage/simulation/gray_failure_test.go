@@ -95,6 +95,22 @@ func TestLeadershipStaysAfterOneSlowWriteOrIfAllNodesAreSlow(t *testing.T) {
 	require.False(t, l.isStopped)
 }
 
+func TestLateNodeIsSlowOnlyBesideMuchFasterPeers(t *testing.T) {
+	c := newQuiescentCluster(t, 3, 1)
+	leader := c.nodes[0]
+	l := leader.findLeadership(0)
+	leader.extraLogWriteDelay = 190 * time.Millisecond
+	leader.store.SetPeerDelays(100*time.Millisecond, 0)
+	require.True(t, c.tryIncrement(leader, 0, time.Second))
+	c.runFor(10 * time.Second)
+	require.True(t, leader.store.HasSlowLog())
+	require.False(t, leader.store.IsSlow())
+	require.False(t, l.isStopped)
+
+	leader.store.SetPeerDelays(10*time.Millisecond, 0)
+	c.waitUntil(2*time.Second, "another node leads", func() bool { return l.isStopped })
+}
+
 // countLivenessChanges returns how often the reports of all nodes about their peers change within duration.
 func (c *cluster) countLivenessChanges(duration time.Duration) (changeCount int) {
 	isDown := map[link]bool{}
