@@ -110,7 +110,8 @@ func computePeerDelays(peers []nodeDelays) (median nodeDelays) {
 		for index := range peers {
 			values[index] = peers[index][kind]
 		}
-		if slices.Sort(values); len(values) > 0 {
+		slices.Sort(values)
+		if len(values) > 0 {
 			median[kind] = values[len(values)/2]
 		}
 	}
@@ -170,7 +171,8 @@ func (c *Controller) sampleSpeedLocked() {
 	}
 	sample, peerDelays := totals.subtract(c.speedTotals), computePeerDelays(peers)
 	isFirst := c.speedTotals == speedSample{}
-	if c.speedTotals = totals; isFirst {
+	c.speedTotals = totals
+	if isFirst {
 		return
 	}
 	c.node.Store.SetPeerDelays(peerDelays[delayLogWrite], peerDelays[delayTimer])

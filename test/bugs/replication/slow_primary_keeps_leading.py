@@ -1,6 +1,6 @@
 """A primary that is much slower than its peers loses its leaderships within 10 s, and keeps its replicas (docs/operations.md, Slow nodes).
 
-Each fault gets a new cluster with 200 inserts per second: syncs of 100 ms, three busy processes on the node's only core, and pauses for half of the time.
+Each fault gets a new cluster with 200 inserts per second: syncs of 40 ms, three busy processes on the node's only core, and pauses for half of the time.
 No leadership may return while the fault lasts. Needs root, FUSE, mkfs.ext4 and three cores. With CONTROL=1 there is no fault, and no leadership may move.
 """
 import concurrent.futures
@@ -25,7 +25,7 @@ QUIET_SECONDS, MAX_MOVE_SECONDS, FAULT_SECONDS = 8, 10, 50
 
 @contextlib.contextmanager
 def delay_syncs(_, flush_delay):
-    flush_delay.value = 0.1
+    flush_delay.value = 0.04
     yield
     flush_delay.value = 0
 
