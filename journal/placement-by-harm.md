@@ -26,6 +26,8 @@ databases above 1,000 RU/s got followers as leaders, which undid the batches of 
 - **Budget.** A node starts eight isolations or such copies at once, and eight per merge delay.
 - **Fragments.** Adjacent ranges of a slot that fit one range count as one replica, and the balance moves none of them. The counts then depend only on slots and bytes.
 - **Hysteresis.** A primary sheds leaderships after 5 s of overload, and gets one back after 30 s in which it had the capacity at every measurement.
+- **Saturation.** In a load on ten storage machines, with the former placement, the four primaries used 3.0 of 4 cores for 330 s while the others were half idle. A saturated node serves no more request units,
+  so it need not ever exceed its limit. A primary that uses 60% of its cores is therefore overloaded too, and its load at that time limits the returns for 10 minutes.
 
 ## Measurements
 

@@ -80,7 +80,7 @@ func (c *Controller) runAction(ctx context.Context, led *ledRange, planned *acti
 	case planned.kind == actionMerge:
 		led.mergeAt = now + rand.N(c.config.MergeDelay/2+1)
 	case planned.getPace() == paceLeaderBalance || planned.getPace() == paceReplicaBalance:
-		led.balanceAt = now + 2*c.config.Interval
+		led.markRefused(c.config, now, planned.reason, errors.Is(err, errRefused))
 	default:
 		led.retryAt = now + c.config.Interval/2
 	}

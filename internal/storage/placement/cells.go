@@ -11,9 +11,6 @@ import (
 // replicas are balanced over the group. See journal/cells.md.
 type cell []kv.NodeID
 
-// primaryReturnShare is the part of Config.PrimaryRUPerSecond up to which a primary takes leaderships back.
-const primaryReturnShare = 0.75
-
 // buildCells returns the cells of each group. It keeps each node of previous in its role while that is possible.
 func (b *groupBuilder) buildCells(groups [][]kv.NodeID, previous [][]cell) [][]cell {
 	cells := make([][]cell, len(groups))
@@ -140,10 +137,6 @@ func (p *planner) findCellLeader(led *ledRange) (leaderID kv.NodeID) {
 		}
 	}
 	return leaderID
-}
-
-func (p *planner) isOverloaded() bool {
-	return p.now-p.withinCapacityAt >= overloadDelay*p.config.Interval
 }
 
 // listPreferredFollowers orders the nodes of the local group: this node's secondary, the nodes of no cell, and the other secondaries.

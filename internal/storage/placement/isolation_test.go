@@ -135,3 +135,23 @@ func TestFluctuatingLoadMovesNoLeadershipBackAndForth(t *testing.T) {
 	m.requireCells()
 	require.Zero(t, m.addedReplicaCount)
 }
+
+func TestPrimaryWithSaturatedCoresSharesLeadershipsUntilTheLoadEnds(t *testing.T) {
+	const totalRUPerSecond = 25_000.0
+	m := newPackedModel(t, "a", "b", "c")
+	m.coreSharePerRU = 0.9 / totalRUPerSecond
+	for prefix := range m.databases {
+		m.databases[prefix], m.bulkLoads[prefix] = totalRUPerSecond/float64(len(m.databases)), true
+	}
+	m.run(20 * time.Second)
+	for nodeID, load := range m.computeLoads() {
+		require.LessOrEqual(t, load.RUPerSecond*m.coreSharePerRU, saturatedCoreShare, "node %d", nodeID)
+	}
+	require.Zero(t, m.run(5*time.Minute))
+	for prefix := range m.databases {
+		m.databases[prefix] = 0
+	}
+	m.run(40 * time.Second)
+	m.requireCells()
+	require.Zero(t, m.addedReplicaCount)
+}

@@ -35,9 +35,11 @@ type model struct {
 	bulkLoads map[string]bool
 	// delayedCount is the number of delayed reads on each node in each interval.
 	delayedCount int
-	disks        map[kv.NodeID]diskReport
-	slowNodes    map[kv.NodeID]bool
-	planners     map[kv.NodeID]*planner
+	// coreSharePerRU is the part of a node's cores that one request unit per second takes.
+	coreSharePerRU float64
+	disks          map[kv.NodeID]diskReport
+	slowNodes      map[kv.NodeID]bool
+	planners       map[kv.NodeID]*planner
 	// loads follows the actions of the current interval.
 	loads        map[kv.NodeID]nodeLoad
 	lastRangeID  kv.RangeID
@@ -216,11 +218,12 @@ func (m *model) run(duration time.Duration) (actionCount int) {
 			}
 			p := &planner{
 				config: m.config, localID: member.NodeID, random: m.random, now: m.now, topology: known, loads: staleLoads, degraded: m.degraded,
-				hasSlowLog: m.hasSlowLogs, withinCapacityAt: m.now, disks: m.disks, slowNodes: m.slowNodes,
+				hasSlowLog: m.hasSlowLogs, capacity: capacity{withinLimitAt: m.now}, disks: m.disks, slowNodes: m.slowNodes,
 			}
 			if previous := m.planners[p.localID]; previous != nil {
-				p.budget, p.withinCapacityAt = previous.budget, previous.withinCapacityAt
+				p.budget, p.capacity = previous.budget, previous.capacity
 			}
+			p.capacity.coreShare = m.coreSharePerRU * nodeRates[p.localID]
 			m.planners[p.localID] = p
 			p.setLayout(m.layout)
 			staleLoad := staleLoads[p.localID]
@@ -265,8 +268,12 @@ func (m *model) runPlanner(p *planner, ledRanges []*modelRange) (actionCount int
 
 func (m *model) apply(p *planner, led *modelRange, planned *action) bool {
 	if planned.target != 0 {
-		if !m.config.isWorthwhile(p.makeOffer(&led.ledRange, planned), m.loads[planned.target]) {
-			led.balanceAt = m.now + 2*m.config.Interval
+		proposed, target := p.makeOffer(&led.ledRange, planned), planner{localID: planned.target, now: m.now, loads: m.loads}
+		if known := m.planners[planned.target]; known != nil {
+			target.capacity = known.capacity
+		}
+		if !m.config.isWorthwhile(proposed, m.loads[planned.target]) || target.exceedsMeasuredLimit(proposed) {
+			led.markRefused(m.config, m.now, planned.reason, true)
 			p.budget.addCharge(m.config, m.now, -planned.countTokens())
 			return false
 		}

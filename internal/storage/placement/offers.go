@@ -130,7 +130,7 @@ func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offe
 		switch {
 		case !isFit || lacksSpace || isNewReplica && (!hasSpace || c.holdings.replicaCount >= c.config.MaxNodeReplicas):
 			answer = offerUnfit
-		case !c.config.isWorthwhile(proposed, p.getLoad(p.localID)) || isNewReplica && incomingCount >= maxIncomingReplicaCount:
+		case !c.config.isWorthwhile(proposed, p.getLoad(p.localID)) || p.exceedsMeasuredLimit(proposed) || isNewReplica && incomingCount >= maxIncomingReplicaCount:
 			answer = offerRefused
 		default:
 			answer = offerAccepted

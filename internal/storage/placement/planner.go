@@ -110,10 +110,9 @@ type planner struct {
 	// avoidedUntil holds the nodes that failed to take a replica, and are not chosen as targets meanwhile.
 	avoidedUntil map[kv.NodeID]time.Duration
 	// retired holds the nodes that an operator drained while they were down.
-	retired map[kv.NodeID]bool
-	budget  moveBudget
-	// withinCapacityAt is the last time at which this node's load was at most Config.PrimaryRUPerSecond.
-	withinCapacityAt time.Duration
+	retired  map[kv.NodeID]bool
+	budget   moveBudget
+	capacity capacity
 }
 
 // planActions returns the actions to start now, and records them as running. It reorders ranges.
@@ -121,9 +120,7 @@ func (p *planner) planActions(ranges []*ledRange) []*action {
 	slices.SortFunc(ranges, func(a, b *ledRange) int {
 		return cmp.Or(cmp.Compare(b.ruPerSecond, a.ruPerSecond), cmp.Compare(a.descriptor.RangeID, b.descriptor.RangeID))
 	})
-	if p.getLoad(p.localID).RUPerSecond <= float64(p.config.PrimaryRUPerSecond) {
-		p.withinCapacityAt = p.now
-	}
+	p.observeCapacity()
 	var runningCounts [paceCount]int
 	for _, led := range ranges {
 		if led.running != nil {

@@ -41,7 +41,7 @@ const (
 	minLogWriteCount = 3
 	// The delays per second of running time divide by at least these, so that those of an idle node are small.
 	minRunningTime, minBusyTime = 20 * time.Millisecond, 250 * time.Millisecond
-	// A node that uses saturatedCoreShare of its cores waits for itself, as its successor would.
+	// A node that uses saturatedCoreShare of its cores is saturated. It waits for itself, as its successor would.
 	saturatedCoreShare = 0.6
 )
 
@@ -81,17 +81,20 @@ func (s speedSample) computeDelays() (delays nodeDelays) {
 	return delays
 }
 
+func (s speedSample) getCoreShare() float64 {
+	return s.processor.Running.Seconds() / s.elapsed.Seconds() / float64(max(1, s.processor.CoreCount))
+}
+
 // isEvidence reports whether a delay of this sample is the machine's, and not an effect of the node's own load.
 func (s speedSample) isEvidence(config Config, kind delayKind) bool {
 	isLoading := s.bulkWork >= float64(config.HotRUPerSecond)*s.elapsed.Seconds()
-	isSaturated := s.processor.Running.Seconds() > saturatedCoreShare*float64(s.processor.CoreCount)*s.elapsed.Seconds()
 	switch kind {
 	case delaySteal:
 		return true
 	case delayLogWrite:
 		return !isLoading && s.store.LogWriteCount >= minLogWriteCount
 	default:
-		return !isLoading && !isSaturated
+		return !isLoading && s.getCoreShare() <= saturatedCoreShare
 	}
 }
 
@@ -175,6 +178,7 @@ func (c *Controller) sampleSpeedLocked() {
 	if isFirst {
 		return
 	}
+	c.planner.capacity.coreShare += smoothingFactor * (sample.getCoreShare() - c.planner.capacity.coreShare)
 	c.node.Store.SetPeerDelays(peerDelays[delayLogWrite], peerDelays[delayTimer])
 	for _, kind := range c.speed.addSample(c.config, c.planner.now, sample, peers) {
 		c.node.Logger.Warn("this node is slower than its peers, and gives up its leaderships", "delay_kind", delayNames[kind],
