@@ -24,4 +24,5 @@ A move for balance leaves a margin of 1 GiB, so that a node does not take a repl
 
 ## Measurements
 
-MEASURE2
+`test/bugs/containment/bulk_writes_fill_follower_disk` inserts rows of 500 kB while one follower has about 850 MiB free of 2 GiB. At 83917fea that node exits. Now the writer gets `53100`,
+and a neighbor's insert succeeds. The wait for compactions has only a unit test, and the move of replicas only one in the planner's model. The load that filled the disk of 8.4 GB was not repeated.

@@ -31,4 +31,15 @@ The store's check for 150 ms remains, because it hands over within 1.1 s and tel
 
 ## Measurements
 
-MEASURE3
+`test/bugs/replication/slow_primary_keeps_leading` has three storage nodes on four cores of a busy machine, and eight connections that each insert about 25 rows per second. One run each:
+
+| The primary's fault | It led for, at 83917fea | Now | p99 from 10 s on, at 83917fea | Now | Now, before the fault |
+| --- | --- | --- | --- | --- | --- |
+| Three busy processes on its core | All 50 s | 4.4 s | 29 ms | 22 ms | 15 ms |
+| Paused for half of the time | All 50 s | 3.5 s | 71 ms | 26 ms | 13 ms |
+| Syncs of 100 ms | 1.3 s | 3.0 s | 17 ms | 15 ms | 8 ms |
+
+**A wrong guess:** that syncs of 100 ms are below the former limit. On that disk a log write queues behind the checkpoint's sync, and takes 200 ms. The case now uses 40 ms.
+
+The minimums were checked against samples of a bulk load on ten virtual machines of four cores. Their threads waited for 0.2 to 0.85 s per second, and 0.03 s when idle. Seven machines had at most 0.13 s of steal time
+per second, two had bursts of up to 0.4 s, and one had 0.24 to 1.6 s throughout. Steal time could not be injected locally, so that delay has only a unit test.

@@ -90,7 +90,7 @@ func (c *storageCommand) Run(signalContext context.Context) error {
 		Backup:              backupConfig,
 		BackupBacklogLimit:  int(c.BackupBacklogLimit),
 		Placement:           c.Placement.makeConfig(),
-		ReadProcessorTimes:  placement.ReadProcessorTimes,
+		ReadProcessorTimes:  func() placement.ProcessorTimes { return placement.ReadProcessorTimes(process.GetProcessorLimit()) },
 		Logger:              logger,
 		Registerer:          registry,
 		SetHealthCheck:      func(check func() error) { checkHealth.Store(&check) },

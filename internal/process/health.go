@@ -23,13 +23,14 @@ func MeasureHealth(interval time.Duration) steering.Health {
 	if stealTime, machineTime := readMachineTimes(); machineTime > startMachineTime {
 		health.StealShare = min(max((stealTime-startStealTime)/(machineTime-startMachineTime), 0), 1)
 	}
-	if availableCount := float64(getProcessorLimit()) * (1 - health.StealShare); availableCount > 0 {
+	if availableCount := float64(GetProcessorLimit()) * (1 - health.StealShare); availableCount > 0 {
 		health.Utilization = min(period.getLoad()/availableCount, 1)
 	}
 	return health
 }
 
-func getProcessorLimit() int {
+// GetProcessorLimit returns the number of processors that the process may use, of which GOMAXPROCS may be a part.
+func GetProcessorLimit() int {
 	utilization.Lock()
 	defer utilization.Unlock()
 	return max(utilization.processorLimit, runtime.GOMAXPROCS(0))

@@ -2,7 +2,6 @@ package placement
 
 import (
 	"os"
-	"runtime"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -17,9 +16,9 @@ type ProcessorTimes struct {
 	CoreCount    int
 }
 
-// ReadProcessorTimes reads one file per thread.
-func ReadProcessorTimes() ProcessorTimes {
-	times := ProcessorTimes{CoreCount: runtime.NumCPU()}
+// ReadProcessorTimes reads one file per thread. coreCount is the number of cores that the process may use.
+func ReadProcessorTimes(coreCount int) ProcessorTimes {
+	times := ProcessorTimes{CoreCount: coreCount}
 	system, err := procfs.NewDefaultFS()
 	if err != nil {
 		return times

@@ -37,10 +37,12 @@ const (
 	// It stays so for minSlowPeriod after the last one. That doubles, up to maxSlowPeriod, each time that it is slow again within
 	// maxSlowPeriod, because its fault may show only while it leads.
 	minSlowPeriod, maxSlowPeriod = 30 * time.Second, 16 * time.Minute
-	// A sample has no log delay without minLogWriteCount writes.
+	// A sample with fewer than minLogWriteCount writes makes no node slow.
 	minLogWriteCount = 3
-	// The delays per second of running time divide by at least these, so that those of an idle node are small.
-	minRunningTime, minBusyTime = 20 * time.Millisecond, 250 * time.Millisecond
+	// A node that has run for less than minRunningTime is too idle to be slow, but its peers compare with it.
+	minRunningTime = 20 * time.Millisecond
+	// Steal time is divided by at least minBusyTime, because the wake-ups of an idle machine count as stolen.
+	minBusyTime = 250 * time.Millisecond
 	// A node that uses saturatedCoreShare of its cores is saturated. It waits for itself, as its successor would.
 	saturatedCoreShare = 0.6
 )
@@ -76,7 +78,7 @@ func (s speedSample) computeDelays() (delays nodeDelays) {
 		delays[delayLogWrite] = s.store.LogWriteTime / time.Duration(s.store.LogWriteCount)
 	}
 	delays[delayTimer] = s.store.TickDelay / time.Duration(max(1, s.store.TickCount))
-	delays[delayRunQueue] = time.Duration(float64(s.processor.Waiting) / max(s.processor.Running, minRunningTime).Seconds())
+	delays[delayRunQueue] = time.Duration(float64(s.processor.Waiting) / max(s.processor.Running, time.Millisecond).Seconds())
 	delays[delaySteal] = time.Duration(float64(s.processor.Stolen) / max(s.processor.Busy, minBusyTime).Seconds())
 	return delays
 }
@@ -94,7 +96,7 @@ func (s speedSample) isEvidence(config Config, kind delayKind) bool {
 	case delayLogWrite:
 		return !isLoading && s.store.LogWriteCount >= minLogWriteCount
 	default:
-		return !isLoading && s.getCoreShare() <= saturatedCoreShare
+		return !isLoading && s.getCoreShare() <= saturatedCoreShare && s.processor.Running >= minRunningTime
 	}
 }
 

@@ -30,12 +30,15 @@ func TestNodeIsSlowOnlyBesideFasterPeers(t *testing.T) {
 		adjustLocal, adjustPeers func(*speedSample)
 		expected                 []delayKind
 	}{
-		"healthy":                 {keepHealthy, keepHealthy, nil},
-		"slow syncs":              {slowDownSyncs, keepHealthy, []delayKind{delayLogWrite}},
-		"slow syncs everywhere":   {slowDownSyncs, slowDownSyncs, nil},
-		"syncs of 5 ms":           {func(s *speedSample) { s.store.LogWriteTime *= 5 }, keepHealthy, nil},
-		"run queue":               {addCompetitors, keepHealthy, []delayKind{delayRunQueue}},
-		"run queue everywhere":    {addCompetitors, addCompetitors, nil},
+		"healthy":               {keepHealthy, keepHealthy, nil},
+		"slow syncs":            {slowDownSyncs, keepHealthy, []delayKind{delayLogWrite}},
+		"slow syncs everywhere": {slowDownSyncs, slowDownSyncs, nil},
+		"syncs of 5 ms":         {func(s *speedSample) { s.store.LogWriteTime *= 5 }, keepHealthy, nil},
+		"run queue":             {addCompetitors, keepHealthy, []delayKind{delayRunQueue}},
+		"run queue everywhere":  {addCompetitors, addCompetitors, nil},
+		"run queue of idle peers": {addCompetitors, func(s *speedSample) {
+			s.processor.Running, s.processor.Waiting = 2*time.Millisecond, 4*time.Millisecond
+		}, nil},
 		"steal":                   {func(s *speedSample) { s.processor.Stolen = time.Second }, keepHealthy, []delayKind{delaySteal}},
 		"late timers":             {func(s *speedSample) { s.store.TickDelay = 200 * time.Millisecond }, keepHealthy, []delayKind{delayTimer}},
 		"saturated by its load":   {func(s *speedSample) { s.processor.Running, s.processor.Waiting = 3*time.Second, 6*time.Second }, keepHealthy, nil},
