@@ -57,6 +57,8 @@ of its time. The [manual](../README.md#documentation) describes the present.
 
 - [Placement without a master](placement.md)
 - [Placement acts on harm](placement-by-harm.md)
+- [One figure for a disk's headroom](disk-headroom.md)
+- [Slow nodes, by comparison with their peers](slow-nodes.md)
 - [One large range per large database](large-ranges.md)
 - [Group commits and joins in a split database](split-group-commit.md)
 - [Replica groups, degraded nodes and forced recovery](replica-groups.md)
