@@ -103,8 +103,12 @@ func (n *node) handleSaveInStore(ctx context.Context, _ control.None) (control.N
 	}
 	ctx, cancel := context.WithTimeout(ctx, control.WitnessSaveTimeout)
 	defer cancel()
-	asked.saveMutex.Lock()
-	defer asked.saveMutex.Unlock()
+	select {
+	case asked.saveSlot <- struct{}{}:
+		defer func() { <-asked.saveSlot }()
+	case <-ctx.Done():
+		return control.None{}, context.Cause(ctx)
+	}
 	for asked.isExchanging.Swap(true) {
 		if err := clock.SystemRuntime.Sleep(ctx, startPollInterval); err != nil {
 			return control.None{}, err

@@ -51,8 +51,8 @@ type witness struct {
 	savedVersion           []byte
 	refreshTime            time.Time
 	isExchanging, wasAsked atomic.Bool
-	// saveMutex lets only one of the concurrent callers of handleSaveInStore poll isExchanging.
-	saveMutex sync.Mutex
+	// saveSlot lets only one of the concurrent callers of handleSaveInStore poll isExchanging. Only the backup store has one.
+	saveSlot chan struct{}
 	// hasVersion means that the witness may remember a version. It would confirm every later disk with that, so it is kept up to date.
 	hasVersion atomic.Bool
 	// isRequired means that the witness has contradicted the disk, so the start waits for wasAsked beyond witnessTimeout.
@@ -82,7 +82,7 @@ func (n *node) newStoreWitness(lifetime context.Context) *witness {
 		return nil
 	}
 	store, startTime := n.config.Backup.Store.SelectCluster(n.getRecord().Identity.ClusterID), time.Now()
-	result, isRollbackAccepted := &witness{name: "the backup store"}, false
+	result, isRollbackAccepted := &witness{name: "the backup store", saveSlot: make(chan struct{}, 1)}, false
 	var deletedNames map[kv.RangeID]string
 	result.load = func(ctx context.Context) ([][]byte, error) {
 		// The store confirms the disk of a lost node too. A node that reaches all its peers hears of a recovery from them.
