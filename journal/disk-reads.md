@@ -25,7 +25,7 @@ Each insert must find that its primary key is absent, which asks every level.
 - **The observers** belong to the goroutine, because Pebble passes no context to its filesystem. The connection starts a successor, a scheduler slot is
   released, and the database is marked. The slot is taken again at the next `Pace`: right after the read, its holders could all be waiting for that very block.
   It goes first in the queue until it has used its 5 ms. At first it queued anew: among 160 loaders on one node of a fleet, each miss then cost a round, and statements timed out after 2 minutes.
-- **A marked database** starts its requests on workers: while one of them is blocked, and four more after each miss. That covers the requests that would wait for
+- **A marked database** starts its requests on workers: while one of them is blocked, and four more after each miss. A read in a slot, such as an export, marks none. That covers the requests that would wait for
   the same block or for the database's mutex, and those that the Raft loop wakes. It has at most 64 workers, and a node at most 256 threads in reads.
   Blocks from 64 KiB count as unsent replies meanwhile, so 64 reads of huge rows do not overlap.
 - **Tombstones.** Pebble's `SkipPoint` hook sees each key that an iterator passes. Every 2,048 keys, a request in a slot is paced. One without a slot

@@ -21,6 +21,8 @@ const (
 type tenantWorkers struct {
 	// blockedCount is the number of running evaluations that have blocked.
 	blockedCount atomic.Int32
+	// blockedScanCount counts those of long reads instead, such as an export's, which say little about the next short request.
+	blockedScanCount atomic.Int32
 	// dispatchCount is the remainder of dispatchCountPerMiss.
 	dispatchCount atomic.Int32
 
@@ -75,6 +77,7 @@ type diskObserver struct {
 	tenant *tenant
 	// pacer is nil outside a scheduler slot.
 	pacer      *admission.Pacer
+	isScan     bool
 	hasBlocked bool
 	// heldSize is the size of the large blocks that were read. It counts as a reply, so that few reads of huge rows overlap.
 	heldSize int64
@@ -87,25 +90,33 @@ func (o *diskObserver) ObserveBlocking(readSize int) {
 		o.tenant.share.ChargeInlineCredit(o.server.config.Clock.Now(), maxReplyCost)
 		return
 	}
-	workers := &o.tenant.workers
 	if !o.hasBlocked {
 		o.hasBlocked = true
-		workers.blockedCount.Add(1)
-		workers.dispatchCount.Store(dispatchCountPerMiss)
+		o.getBlockedCount().Add(1)
+		if !o.isScan {
+			o.tenant.workers.dispatchCount.Store(dispatchCountPerMiss)
+		}
 	}
 	if readSize >= minCountedSize {
 		o.heldSize += int64(readSize)
 		o.server.requestMemory.replies.addSize(&o.tenant.replies, int64(readSize))
 	}
-	if workers.blockedCount.Load() <= maxWorkerCount {
+	if o.getBlockedCount().Load() <= maxWorkerCount {
 		o.pacer.ReleaseSlot()
 	}
+}
+
+func (o *diskObserver) getBlockedCount() *atomic.Int32 {
+	if o.isScan {
+		return &o.tenant.workers.blockedScanCount
+	}
+	return &o.tenant.workers.blockedCount
 }
 
 // finish ends the evaluation. The caller holds no mutex.
 func (o *diskObserver) finish() {
 	if o.hasBlocked {
-		o.tenant.workers.blockedCount.Add(-1)
+		o.getBlockedCount().Add(-1)
 	}
 	if o.heldSize > 0 {
 		o.server.requestMemory.replies.addSize(&o.tenant.replies, -o.heldSize)

@@ -186,7 +186,7 @@ func (o *operation) evaluate(pacer *admission.Pacer) {
 	a.operation, a.view, a.header, a.isCharged, a.hasProposed, a.pacer = o, nil, nil, false, false, pacer
 	a.response = message.Response{Results: a.response.Results[:0], Prefetched: a.response.Prefetched[:0]}
 	err, server := errNotLeader, o.server
-	a.observer = diskObserver{server: server, tenant: o.tenant, pacer: pacer}
+	a.observer = diskObserver{server: server, tenant: o.tenant, pacer: pacer, isScan: pacer != nil && !o.hasTrait(isWrite)}
 	blocking.AddObserver(&a.observer)
 	server.useEngine(func() { err = a.execute() })
 	blocking.RemoveObserver()

@@ -39,24 +39,27 @@ type AbsenceFilter struct {
 	// size is the part of the cache's filterSize that segments take.
 	size *atomic.Int64
 
+	// segments is replaced under mutex. The Raft loop and the connections read it without one, so that neither waits for the other.
+	segments atomic.Pointer[segmentList]
+	// isReading is set, under mutex, from before a fill reads the engine until its segments are published.
+	isReading atomic.Bool
+
 	mutex sync.Mutex
-	// segments is sorted and disjoint. A segment matches every key of its span that has a record.
-	segments []filterSegment
 	// credit is the cost of the engine's reads that has not been spent on fills.
 	credit admission.Cost
 	// isFilling is set from when ReportMiss returns true until Fill ends.
 	isFilling bool
-	// addedKeys is nil unless a fill is reading the engine, and then holds the keys that have been added meanwhile.
+	// addedKeys holds the keys that have been added while isReading is set.
 	addedKeys [][]byte
 }
 
 // filterSegment is a Bloom filter in which a key sets five bits of one word.
 type filterSegment struct {
 	span  keys.Span
-	words []uint64
+	words []atomic.Uint64
 }
 
-func (s *filterSegment) locateBits(hash uint64) (word *uint64, mask uint64) {
+func (s *filterSegment) locateBits(hash uint64) (word *atomic.Uint64, mask uint64) {
 	for shift := 0; shift < 30; shift += 6 {
 		mask |= 1 << (hash >> shift % 64)
 	}
@@ -65,14 +68,31 @@ func (s *filterSegment) locateBits(hash uint64) (word *uint64, mask uint64) {
 
 func (s *filterSegment) addHash(hash uint64) {
 	word, mask := s.locateBits(hash)
-	*word |= mask
+	word.Or(mask)
 }
 
 func (s *filterSegment) getSize() int64 { return int64(8*len(s.words) + segmentOverheadSize) }
 
+// segmentList is sorted and disjoint. A segment matches every key of its span that has a record.
+type segmentList []*filterSegment
+
+// findKey returns the index of the first segment that ends above key, and whether it holds key.
+func (l segmentList) findKey(key []byte) (index int, isCovered bool) {
+	index = sort.Search(len(l), func(index int) bool { return bytes.Compare(l[index].span.End, key) > 0 })
+	return index, index < len(l) && bytes.Compare(l[index].span.Start, key) <= 0
+}
+
+func (l segmentList) addKey(key []byte) {
+	if index, isCovered := l.findKey(key); isCovered {
+		l[index].addHash(maphash.Bytes(keyFilterSeed, key))
+	}
+}
+
 // NewAbsenceFilter returns an empty filter, whose memory counts in c until it is unreachable.
 func (c *ScanCache) NewAbsenceFilter(nonce uint64, dataPrefix []byte) *AbsenceFilter {
-	return &AbsenceFilter{cache: c, nonce: nonce, dataPrefix: bytes.Clone(dataPrefix)}
+	filter := &AbsenceFilter{cache: c, nonce: nonce, dataPrefix: bytes.Clone(dataPrefix)}
+	filter.segments.Store(new(segmentList))
+	return filter
 }
 
 // BelongsTo reports whether f is the filter of an incarnation under a leadership. f may be nil.
@@ -80,38 +100,28 @@ func (f *AbsenceFilter) BelongsTo(nonce uint64, dataPrefix []byte) bool {
 	return f != nil && f.nonce == nonce && bytes.Equal(f.dataPrefix, dataPrefix)
 }
 
-// findSegmentLocked returns the index of the first segment that ends above key, and whether it holds key.
-func (f *AbsenceFilter) findSegmentLocked(key []byte) (index int, isCovered bool) {
-	index = sort.Search(len(f.segments), func(index int) bool { return bytes.Compare(f.segments[index].span.End, key) > 0 })
-	return index, index < len(f.segments) && bytes.Compare(f.segments[index].span.Start, key) <= 0
-}
-
-// IsAbsent reports true only if key has no record, apart from a write whose Add has not begun.
+// IsAbsent reports true only if key has no record, apart from a write whose Add has not ended.
 func (f *AbsenceFilter) IsAbsent(key []byte) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	index, isCovered := f.findSegmentLocked(key)
+	segments := *f.segments.Load()
+	index, isCovered := segments.findKey(key)
 	if !isCovered {
 		return false
 	}
-	word, mask := f.segments[index].locateBits(maphash.Bytes(keyFilterSeed, key))
-	return *word&mask != mask
+	word, mask := segments[index].locateBits(maphash.Bytes(keyFilterSeed, key))
+	return word.Load()&mask != mask
 }
 
 // Add must follow every applied write of key, and precede its CacheScope.Update. It may retain key until the end of a fill.
 func (f *AbsenceFilter) Add(key []byte) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.addedKeys != nil {
-		f.addedKeys = append(f.addedKeys, key)
+	// A fill that starts after this test finds key in the engine.
+	if f.isReading.Load() {
+		f.mutex.Lock()
+		if f.isReading.Load() {
+			f.addedKeys = append(f.addedKeys, key)
+		}
+		f.mutex.Unlock()
 	}
-	f.addLocked(key)
-}
-
-func (f *AbsenceFilter) addLocked(key []byte) {
-	if index, isCovered := f.findSegmentLocked(key); isCovered {
-		f.segments[index].addHash(maphash.Bytes(keyFilterSeed, key))
-	}
+	f.segments.Load().addKey(key)
 }
 
 // ReportMiss accounts for an absent key that only the engine could answer. If it returns true, the caller must call Fill.
@@ -127,7 +137,7 @@ func (f *AbsenceFilter) ReportMiss() (needsFill bool) {
 // Fill covers the keys from missedKey on. If a segment holds that key, it has probably become too full, and is replaced.
 // reader must belong to f's incarnation.
 func (f *AbsenceFilter) Fill(reader *Reader, missedKey []byte) {
-	var filled []filterSegment
+	var filled segmentList
 	defer func() { f.finishFill(filled, reader.Cost) }()
 	filled = readSegments(reader, f.chooseFillSpan(missedKey))
 }
@@ -135,24 +145,25 @@ func (f *AbsenceFilter) Fill(reader *Reader, missedKey []byte) {
 func (f *AbsenceFilter) chooseFillSpan(missedKey []byte) keys.Span {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	f.addedKeys = [][]byte{}
-	index, isCovered := f.findSegmentLocked(missedKey)
+	f.isReading.Store(true)
+	segments := *f.segments.Load()
+	index, isCovered := segments.findKey(missedKey)
 	if isCovered {
-		return f.segments[index].span
+		return segments[index].span
 	}
 	span := keys.Span{Start: bytes.Clone(missedKey), End: keys.MakeIndexEnd(missedKey)}
-	if index < len(f.segments) && bytes.Compare(f.segments[index].span.Start, span.End) < 0 {
-		span.End = f.segments[index].span.Start
+	if index < len(segments) && bytes.Compare(segments[index].span.Start, span.End) < 0 {
+		span.End = segments[index].span.Start
 	}
 	return span
 }
 
 // readSegments returns adjacent segments from the start of span, or nil if the engine fails.
-func readSegments(reader *Reader, span keys.Span) (segments []filterSegment) {
+func readSegments(reader *Reader, span keys.Span) (segments segmentList) {
 	keyCount := invariants.VaryValue("segmentKeyCount", segmentKeyCount, 2)
 	hashes := make([]uint64, 0, keyCount)
 	endSegment := func(end []byte) {
-		segment := filterSegment{span: keys.Span{Start: span.Start, End: end}, words: make([]uint64, max(minSegmentWordCount, len(hashes)/keysPerWord))}
+		segment := &filterSegment{span: keys.Span{Start: span.Start, End: end}, words: make([]atomic.Uint64, max(minSegmentWordCount, len(hashes)/keysPerWord))}
 		for _, hash := range hashes {
 			segment.addHash(hash)
 		}
@@ -175,34 +186,37 @@ func readSegments(reader *Reader, span keys.Span) (segments []filterSegment) {
 	return segments
 }
 
-func (f *AbsenceFilter) finishFill(filled []filterSegment, cost admission.Cost) {
+func (f *AbsenceFilter) finishFill(filled segmentList, cost admission.Cost) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	addedKeys := f.addedKeys
+	if len(filled) > 0 {
+		for _, key := range f.addedKeys {
+			filled.addKey(key)
+		}
+		f.publishLocked(filled)
+	}
+	f.isReading.Store(false)
 	f.isFilling, f.addedKeys, f.credit = false, nil, f.credit-max(cost, minFillCredit/8)
-	if len(filled) == 0 {
-		return
-	}
-	index, isCovered := f.findSegmentLocked(filled[0].span.Start)
-	if isCovered {
-		f.removeSegmentLocked(index)
-	}
-	f.segments = slices.Insert(f.segments, index, filled...)
-	for index := range filled {
-		f.addSizeLocked(filled[index].getSize())
-	}
-	for _, key := range addedKeys {
-		f.addLocked(key)
-	}
-	// With ascending keys, the first segment is the one that no insert needs any more.
-	for len(f.segments) > 0 && f.cache.filterSize.Load() > int64(f.cache.capacity/2) {
-		f.removeSegmentLocked(0)
-	}
 }
 
-func (f *AbsenceFilter) removeSegmentLocked(index int) {
-	f.addSizeLocked(-f.segments[index].getSize())
-	f.segments = slices.Delete(f.segments, index, index+1)
+func (f *AbsenceFilter) publishLocked(filled segmentList) {
+	segments := *f.segments.Load()
+	index, isCovered := segments.findKey(filled[0].span.Start)
+	following := segments[index:]
+	if isCovered {
+		f.addSizeLocked(-following[0].getSize())
+		following = following[1:]
+	}
+	segments = slices.Concat(segments[:index], filled, following)
+	for _, added := range filled {
+		f.addSizeLocked(added.getSize())
+	}
+	// With ascending keys, the first segment is the one that no insert needs any more.
+	for len(segments) > 0 && f.cache.filterSize.Load() > int64(f.cache.capacity/2) {
+		f.addSizeLocked(-segments[0].getSize())
+		segments[0], segments = nil, segments[1:]
+	}
+	f.segments.Store(&segments)
 }
 
 func (f *AbsenceFilter) addSizeLocked(size int64) {

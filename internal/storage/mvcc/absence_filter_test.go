@@ -91,7 +91,7 @@ func TestFiltersStayWithinHalfOfTheCache(t *testing.T) {
 	f := newFilterFixture(t, cacheSize)
 	inserted, _ := f.insertNewKeys(20_000, rand.New(rand.NewPCG(1, 2)).Uint64)
 	require.LessOrEqual(t, f.filter.cache.filterSize.Load(), int64(cacheSize/2))
-	require.NotEmpty(t, f.filter.segments)
+	require.NotEmpty(t, *f.filter.segments.Load())
 	require.False(t, slices.ContainsFunc(inserted, f.filter.IsAbsent))
 }
 
