@@ -10,8 +10,11 @@ import (
 	"github.com/baltra/baltradb/internal/workload/client"
 )
 
-// growingPools is a value of Options.Pools, and minGrowingPoolLimit the default size limit of node-postgres.
-const growingPools, minGrowingPoolLimit = "growing", 10
+// growingPools is a value of Options.Pools.
+const growingPools = "growing"
+
+// The defaults of node-postgres.
+const minGrowingPoolLimit, poolIdleTimeout = 10, 10 * time.Second
 
 // pooledConnection is one connection of an app's pool. It connects at its first use, and again after it was closed.
 type pooledConnection struct {
@@ -21,6 +24,8 @@ type pooledConnection struct {
 	// dialer, if not nil, connects in place of target.
 	dialer     *client.Dialer
 	connection *client.Connection
+	// releaseTime is when a growing pool last got the connection back.
+	releaseTime time.Time
 }
 
 // use runs operation, which must end within timeout.
@@ -60,13 +65,15 @@ func (p *pooledConnection) close() {
 
 // connectionPool has one worker for each of connections. In a full pool, each worker keeps its connection. A growing pool behaves
 // as pool.query of node-postgres: it reuses the most recent connection, opens one when none is idle, and closes one after any error.
+// It closes the connections that have exceeded poolIdleTimeout when it releases another.
 type connectionPool struct {
 	connections []*pooledConnection
 	isGrowing   bool
+	idleTimeout time.Duration
 
 	mutex sync.Mutex
-	// idle is the stack of a growing pool, with the open connections on top.
-	idle []*pooledConnection
+	// Each unused connection of a growing pool is in one of these stacks. The top of closed is the initial connection until its first use.
+	idle, closed []*pooledConnection
 }
 
 func newConnectionPool(template pooledConnection, size int, isGrowing bool) *connectionPool {
@@ -74,12 +81,12 @@ func newConnectionPool(template pooledConnection, size int, isGrowing bool) *con
 	if cluster, isCluster := template.target.(*client.Cluster); isCluster && isGrowing {
 		template.dialer, _ = cluster.NewDialer(template.name) // It fails only for an invalid name, which a login then reports.
 	}
-	pool := &connectionPool{isGrowing: isGrowing}
+	pool := &connectionPool{isGrowing: isGrowing, idleTimeout: poolIdleTimeout}
 	for range size {
 		pool.connections = append(pool.connections, new(template))
 	}
-	pool.idle = slices.Clone(pool.connections)
-	slices.Reverse(pool.idle)
+	pool.closed = slices.Clone(pool.connections)
+	slices.Reverse(pool.closed)
 	return pool
 }
 
@@ -96,21 +103,32 @@ func (p *connectionPool) use(ctx context.Context, workerIndex int, timeout time.
 	if !p.isGrowing {
 		return p.connections[workerIndex].use(ctx, timeout, operation)
 	}
-	p.mutex.Lock()
-	pooled := p.idle[len(p.idle)-1]
-	p.idle = p.idle[:len(p.idle)-1]
-	p.mutex.Unlock()
-
+	pooled := p.acquireConnection()
 	err := pooled.use(ctx, timeout, operation)
 	if err != nil {
 		pooled.close()
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if pooled.isOpen() {
-		p.idle = append(p.idle, pooled)
-	} else {
-		p.idle = slices.Insert(p.idle, 0, pooled)
+	if !pooled.isOpen() {
+		p.closed = append(p.closed, pooled)
+		return err
 	}
-	return err
+	pooled.releaseTime, p.idle = time.Now(), append(p.idle, pooled)
+	for oldest := p.idle[0]; pooled.releaseTime.Sub(oldest.releaseTime) > p.idleTimeout; oldest = p.idle[0] {
+		go oldest.connection.Close()
+		oldest.connection, p.idle, p.closed = nil, p.idle[1:], append(p.closed, oldest)
+	}
+	return nil
+}
+
+func (p *connectionPool) acquireConnection() (pooled *pooledConnection) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	stack := &p.idle
+	if len(p.idle) == 0 {
+		stack = &p.closed
+	}
+	pooled, *stack = (*stack)[len(*stack)-1], (*stack)[:len(*stack)-1]
+	return pooled
 }

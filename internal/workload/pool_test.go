@@ -20,6 +20,7 @@ func TestGrowingPoolConnectsOnDemandAndAfterErrors(t *testing.T) {
 	require.NoError(t, err)
 	tenant := &activeTenant{pool: newConnectionPool(pooledConnection{target: target, name: "null"}, 4, true)}
 	defer closeTenants([]*activeTenant{tenant})
+	tenant.pool.idleTimeout = time.Hour
 	useConnection := func(workerIndex int, operation func() error) (used *client.Connection) {
 		_ = tenant.pool.use(t.Context(), workerIndex, time.Minute, func(connection *client.Connection) error {
 			used = connection
@@ -40,4 +41,12 @@ func TestGrowingPoolConnectsOnDemandAndAfterErrors(t *testing.T) {
 	require.NotSame(t, first, second, "a concurrent operation opens a connection")
 	require.True(t, first.IsClosed(), "an error closes its connection")
 	require.Same(t, second, useConnection(2, succeed), "an open connection precedes a closed one")
+
+	useConnection(0, func() error {
+		useConnection(1, succeed)
+		tenant.pool.idle[0].releaseTime = time.Now().Add(-2 * time.Hour)
+		return nil
+	})
+	require.Len(t, tenant.pool.idle, 1, "a connection is closed after the idle timeout")
+	require.Len(t, tenant.pool.closed, 3)
 }
