@@ -71,6 +71,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Timeouts of the app mix at high load](fleet-timeouts.md)
 - [Affinity of databases to query nodes, and the round trips of a login](query-node-affinity.md)
 - [Steering connections by health and load](steering.md)
+- [The gateway: a design, not yet built](gateway.md)
 - [Deployment defaults](deployment.md)
 - [The cluster version, and settings that every node holds](cluster-version.md)
 - [Splits and leadership transfers under load](handovers.md)
