@@ -34,13 +34,14 @@ type Meter struct {
 	// ReplicaCount is that of the last replicated command, or zero. It scales the price of ChargeReplication.
 	ReplicaCount int
 
-	scheduler *Scheduler
-	share     *Share
-	memory    *MemoryAccount
-	reporter  Reporter
-	commit    commitState
-	statement classifiedStatement
-	ctx       context.Context // Step is called from loops that have no context.
+	scheduler  *Scheduler
+	share      *Share
+	memory     *MemoryAccount
+	reporter   Reporter
+	commit     commitState
+	statement  classifiedStatement
+	earlyCheck earlyCheck
+	ctx        context.Context // Step is called from loops that have no context.
 
 	// owedCost is the part of totalCost that DiscardRefusedCost leaves.
 	// isRefused is set until a statement runs after a refusal, so that the COMMIT of a refused block is as free as its ROLLBACK.
@@ -127,6 +128,7 @@ func (m *Meter) Pause() {
 
 // PauseForNetwork is Pause before a wait that the event loop supports: a call to another node, or a write to the client.
 func (m *Meter) PauseForNetwork() {
+	m.earlyCheck.isValid = false
 	if m.pauseDepth++; m.pauseDepth > 1 {
 		return
 	}

@@ -20,13 +20,26 @@ func (t *Task) SuspendOnWaiter(waiter InputWaiter, next func(*Task)) {
 	t.body, t.inputWaiter = next, waiter
 }
 
+// TrySuspendOnEvent is SuspendOnSocket for an event, on which next must call Wait. It returns false unless the task is attached.
+func (t *Task) TrySuspendOnEvent(event *Event, next func(*Task)) bool {
+	if findAttachedTask() != t {
+		return false
+	}
+	t.body, t.awaitedEvent = next, event
+	return true
+}
+
 // runBody runs on the task's coroutine.
 func (t *Task) runBody() {
 	if t.awaitedSocket != nil {
 		t.awaitedSocket.input.ready.parkedTask.Store(nil)
 	}
+	if t.awaitedEvent != nil {
+		t.awaitedEvent.parkedTask.Store(nil)
+		t.replyTime = t.resumeTime
+	}
 	body := t.body
-	t.body, t.awaitedSocket, t.inputWaiter = nil, nil, nil
+	t.body, t.awaitedSocket, t.awaitedEvent, t.inputWaiter = nil, nil, nil, nil
 	t.goroutine.Store(getGoroutine())
 	body(t)
 	t.goroutine.Store(0)
@@ -69,6 +82,11 @@ func (t *Task) finishYield(reason yieldReason) {
 	case t.awaitedSocket != nil:
 		t.awaitedSocket.input.ready.parkedTask.Store(t)
 		if t.awaitedSocket.mayHaveInput() {
+			t.wake()
+		}
+	case t.awaitedEvent != nil:
+		t.awaitedEvent.parkedTask.Store(t)
+		if t.awaitedEvent.isSet.Load() {
 			t.wake()
 		}
 	case t.inputWaiter != nil:

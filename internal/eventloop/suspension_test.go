@@ -6,10 +6,12 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/rawio"
@@ -77,4 +79,44 @@ func TestDeadlineAndCloseResumeSuspendedTask(t *testing.T) {
 			assert.ErrorIs(t, <-readError, expected, "mode %s", mode)
 		}
 	}
+}
+
+func TestTaskThatIsSuspendedOnAnEventMissesNoWakeUp(t *testing.T) {
+	client, server := connectPair(t)
+	defer client.Close()
+	var reply eventSetter
+	var serve func(*eventloop.Task)
+	var suspendedCount atomic.Int32
+	answer := func(task *eventloop.Task) {
+		assert.True(t, reply.Wait(t.Context()))
+		sendByte(t, server)
+		serve(task)
+	}
+	finished := make(chan struct{})
+	serve = func(task *eventloop.Task) {
+		for {
+			if _, err := server.Read(make([]byte, 8)); err != nil {
+				assert.NoError(t, server.Close())
+				close(finished)
+				return
+			}
+			go reply.Set()
+			if task.TrySuspendOnEvent(&reply.Event, answer) {
+				suspendedCount.Add(1)
+				return
+			}
+			assert.True(t, reply.Wait(t.Context()))
+			sendByte(t, server)
+		}
+	}
+	go eventloop.RunPooled(func(task *eventloop.Task) {
+		server.SetReader(task)
+		serve(task)
+	})
+	for exchangeCount := 0; suspendedCount.Load() < 200; exchangeCount++ {
+		require.Less(t, exchangeCount, 1_000_000)
+		exchangeByte(t, client)
+	}
+	require.NoError(t, client.Close())
+	<-finished
 }

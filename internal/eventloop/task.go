@@ -27,9 +27,10 @@ type Task struct {
 	usesPool  bool
 	// readIntervalNumber is the selector's interval of the last CountRead.
 	readIntervalNumber uint32
-	// body is the function that runs next, after a wait for awaitedSocket or inputWaiter if one is set.
+	// body is the function that runs next, after a wait for awaitedSocket, awaitedEvent or inputWaiter if one is set.
 	body          func(*Task)
 	awaitedSocket *Socket
+	awaitedEvent  *Event
 	inputWaiter   InputWaiter
 	// worker is the last that has run the task.
 	worker                       *worker

@@ -49,6 +49,7 @@ type Cluster interface {
 // Database is one incarnation of a database. It is safe for concurrent use. Once the database is deleted, every
 // request fails with SQLSTATE 57P04; once it is restored, and while it is suspended, with 57P01.
 type Database interface {
+	EarlyChecker
 	// Begin starts a transaction, without a round trip.
 	Begin(options TxnOptions) Txn
 	// LoadCatalog returns the latest committed catalog. Its pairs are omitted if its version is cachedSchemaVersion.

@@ -17,6 +17,9 @@ type DatabaseCache interface {
 	// CheckFreshness returns a version at or above every commit that was acknowledged before the call. It returns zero unless the
 	// cache has that version, and home would admit a plain read at once. Unless rounds is nil, the check waits for the next round.
 	CheckFreshness(ctx context.Context, rounds eventloop.Rounds) kv.Version
+	// HasUsableCopy and StartEarlyCheck serve kv.EarlyChecker.
+	HasUsableCopy() bool
+	StartEarlyCheck(rounds eventloop.Rounds) kv.PendingCheck
 	// Read answers plain reads as home does, but its Cost lacks that of the request. It returns false if the cache lacks target.
 	Read(target CacheTarget, body *message.Read) (_ message.Response, isAnswered bool)
 }
@@ -69,7 +72,14 @@ func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *m
 	}
 	// Other requests than a freshness check can confirm a query without testing the table locks.
 	needsCheck := t.homeContact != contactInStatement || !t.hasConfirmedSnapshot() || body.WaitsForAccess
-	if needsCheck {
+	if needsCheck && t.costs.stage != admission.StageRunning {
+		target.MinVersion = kv.Version(t.meter.TakeEarlyCheck())
+	}
+	hasWaited := needsCheck && target.MinVersion == 0
+	if target.MinVersion != 0 {
+		t.database.budget.unreportedCost.Add(int64(t.meter.TakeUnreportedCost()))
+		t.costs.roundTripCount++
+	} else if needsCheck {
 		// A freshness check lacks the statement's total cost, on which the admission of a running statement depends. So that statement's
 		// cost stays in the meter until a request reports both.
 		isRunning := t.costs.stage == admission.StageRunning
@@ -94,7 +104,7 @@ func (t *txn) readFromCache(ctx context.Context, body *message.Read, response *m
 		t.recordConfirmation()
 		t.costs.markAdmitted()
 	}
-	return true, t.costs.chargeCachedRead(response.Cost, needsCheck, t.scans.isLongScan(body))
+	return true, t.costs.chargeCachedRead(response.Cost, hasWaited, t.scans.isLongScan(body))
 }
 
 // chargeCachedRead charges the price of the request that the cache has replaced, and schedules its work, which has cost workCost.

@@ -1,6 +1,9 @@
 package kvclient
 
-import "github.com/baltra/baltradb/internal/eventloop"
+import (
+	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/kv"
+)
 
 // findRounds returns nil unless the transaction's next request waits for a round. The delay of a transaction that holds locks would
 // add up along the queue of its waiters, and a block would pay it for each statement.
@@ -10,4 +13,15 @@ func (t *txn) findRounds() eventloop.Rounds {
 		return nil
 	}
 	return rounds
+}
+
+// MayCheckEarly implements kv.EarlyChecker.
+func (d *database) MayCheckEarly() bool {
+	rounds := d.client.config.Rounds
+	return rounds != nil && d.cache != nil && rounds.HoldsCaller() && d.cache.HasUsableCopy()
+}
+
+// StartEarlyCheck implements kv.EarlyChecker.
+func (d *database) StartEarlyCheck() kv.PendingCheck {
+	return d.cache.StartEarlyCheck(d.client.config.Rounds)
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/ingress"
+	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/rawio"
 	"github.com/baltra/baltradb/internal/sql"
 	"github.com/baltra/baltradb/internal/sql/output"
@@ -65,6 +66,9 @@ type connection struct {
 	publishedSession atomic.Pointer[sql.Session]
 	// isIdle is set while the connection waits for a message outside a transaction.
 	isIdle atomic.Bool
+
+	// pendingCheck is set from startEarlyCheck until finishEarlyCheck.
+	pendingCheck kv.PendingCheck
 
 	sender          output.Sender
 	hasReadDeadline bool
@@ -158,12 +162,17 @@ func (c *connection) continueIdleRead(err error) (next message, _ error) {
 	} else if c.input.isEmpty() {
 		c.input.dropCharged()
 	}
+	if err == nil && c.startEarlyCheck() {
+		return next, errStageQueued
+	}
+	checkedVersion := c.finishEarlyCheck()
 	if err == nil {
 		next, err = c.input.readMessage(c.transport)
 	}
 	err = c.convertReadError(err)
 	c.isIdle.Store(false)
 	c.session.Resume()
+	c.session.SetEarlyCheck(checkedVersion)
 	return next, err
 }
 

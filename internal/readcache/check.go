@@ -19,11 +19,20 @@ import (
 // Outside the loop, it lets the runnable goroutines join first if minBusyCheckCount rounds are in flight.
 const minBusyCheckCount = 2
 
+type roundKind uint8
+
+const (
+	immediateRound roundKind = iota
+	heldRound
+	// earlyRound is held too, and has a timeout.
+	earlyRound
+)
+
 // queueKey identifies the reads that can share a round. A leader that confirms by itself may wait, so each range then has its own rounds.
 type queueKey struct {
 	leaderNodeID, voterNodeID, alternateNodeID kv.NodeID
 	rangeID                                    kv.RangeID
-	isHeld                                     bool
+	kind                                       roundKind
 }
 
 // checkTable has the rounds that reads can still join.
@@ -38,6 +47,8 @@ type checkTable struct {
 // round is guarded by the table's mutex while it is open, and then belongs to its owner until that wakes the others.
 type round struct {
 	key queueKey
+	// quorum is the owner's.
+	quorum routing.Quorum
 	// waiters starts with the owner.
 	waiters []*waiter
 	// copies has no duplicates, and is parallel to body.Checks.
@@ -51,6 +62,8 @@ type round struct {
 type waiter struct {
 	event     eventloop.Event
 	copyIndex int
+	cache     *Cache
+	isOwner   bool
 	// version is the result of CheckFreshness.
 	version kv.Version
 }
@@ -59,23 +72,35 @@ var roundPool = sync.Pool{New: func() any { return new(round) }}
 
 // CheckFreshness implements kvclient.DatabaseCache.
 func (d *database) CheckFreshness(ctx context.Context, rounds eventloop.Rounds) kv.Version {
-	checked := d.current.Load()
-	if checked == nil || checked.getPosition().StreamID == 0 {
+	kind := immediateRound
+	if rounds != nil {
+		kind = heldRound
+	}
+	own, owned := d.joinRound(kind)
+	if own == nil {
 		return 0
+	} else if owned != nil {
+		d.cache.runRound(ctx, owned, rounds)
 	}
-	own, quorum := d.cache.waiterPool.Get().(*waiter), d.cache.config.Router.FindQuorum(d.source.GetPrefix())
-	if owned := d.cache.joinRound(own, checked, quorum, rounds != nil); owned != nil {
-		d.cache.runRound(ctx, owned, quorum, rounds)
-	} else if !own.event.Wait(ctx) {
-		return 0 // own may still be set, and so is not reused.
-	}
-	defer d.cache.waiterPool.Put(own)
-	return own.version
+	return own.waitForResult(ctx)
 }
 
-// joinRound returns the round if the caller has become its owner.
-func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quorum, isHeld bool) (owned *round) {
-	key := queueKey{leaderNodeID: quorum.LeaderNodeID, voterNodeID: quorum.Voter.NodeID, alternateNodeID: quorum.Voter.Alternate.NodeID, isHeld: isHeld}
+func (w *waiter) waitForResult(ctx context.Context) kv.Version {
+	if !w.isOwner && !w.event.Wait(ctx) {
+		return 0 // The event may still be set, so w is not reused.
+	}
+	defer w.cache.waiterPool.Put(w)
+	return w.version
+}
+
+// joinRound returns no waiter without a loaded copy, and the round only if the caller has become its owner.
+func (d *database) joinRound(kind roundKind) (own *waiter, owned *round) {
+	c, checked := d.cache, d.current.Load()
+	if checked == nil || checked.getPosition().StreamID == 0 {
+		return nil, nil
+	}
+	own, quorum := c.waiterPool.Get().(*waiter), c.config.Router.FindQuorum(d.source.GetPrefix())
+	key := queueKey{leaderNodeID: quorum.LeaderNodeID, voterNodeID: quorum.Voter.NodeID, alternateNodeID: quorum.Voter.Alternate.NodeID, kind: kind}
 	if key.voterNodeID == 0 {
 		key.rangeID = quorum.RangeID
 	}
@@ -84,8 +109,9 @@ func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quo
 	open := c.checks.openRounds[key]
 	if open == nil {
 		owned = roundPool.Get().(*round)
-		owned.key, open, c.checks.openRounds[key] = key, owned, owned
+		owned.key, owned.quorum, open, c.checks.openRounds[key] = key, quorum, owned, owned
 	}
+	own.cache, own.isOwner = c, owned != nil
 	if own.copyIndex = slices.Index(open.copies, checked); own.copyIndex < 0 {
 		own.copyIndex, open.copies = len(open.copies), append(open.copies, checked)
 	}
@@ -93,17 +119,17 @@ func (c *Cache) joinRound(own *waiter, checked *databaseCopy, quorum routing.Quo
 		open.voters = append(open.voters, quorum.Voter)
 	}
 	open.waiters = append(open.waiters, own)
-	return owned
+	return own, owned
 }
 
 // runRound closes r, sends it and wakes its reads. If the owner's ctx ends or the owner panics, the round fails, and its reads go to home.
-func (c *Cache) runRound(ctx context.Context, r *round, quorum routing.Quorum, rounds eventloop.Rounds) {
+func (c *Cache) runRound(ctx context.Context, r *round, rounds eventloop.Rounds) {
 	var appliedUpdates []message.StreamUpdate
 	defer func() { r.finish(appliedUpdates) }()
 	c.closeRound(r, rounds)
 	c.checks.sentCount.Add(1)
 	defer c.checks.sentCount.Add(-1)
-	updates := c.sendRound(ctx, r, quorum)
+	updates := c.sendRound(ctx, r)
 	for index, checked := range r.copies {
 		checked.applyUpdate(r.body.Checks[index].Offset, &updates[index])
 	}
@@ -142,7 +168,7 @@ func (r *round) finish(updates []message.StreamUpdate) {
 }
 
 // sendRound returns an update for each of r.copies.
-func (c *Cache) sendRound(ctx context.Context, r *round, quorum routing.Quorum) []message.StreamUpdate {
+func (c *Cache) sendRound(ctx context.Context, r *round) []message.StreamUpdate {
 	for _, checked := range r.copies {
 		r.body.Checks = append(r.body.Checks, message.StreamCheck{StreamPosition: checked.getPosition(), Cost: checked.database.source.TakeCost()})
 	}
@@ -155,7 +181,7 @@ func (c *Cache) sendRound(ctx context.Context, r *round, quorum routing.Quorum) 
 	r.request = (&message.Request{Body: &r.body}).Append(r.request[:0])
 	c.Statistics.CheckCount.Add(1)
 	var response message.Response
-	reply, err := c.config.Router.SendToQuorum(ctx, quorum, r.copies[0].database.source.GetPrefix(), r.body.Voters, r.request)
+	reply, err := c.config.Router.SendToQuorum(ctx, r.quorum, r.copies[0].database.source.GetPrefix(), r.body.Voters, r.request)
 	if err != nil || response.Decode(reply) != nil || len(response.StreamUpdates) != len(r.copies) {
 		response.StreamUpdates = slices.Repeat([]message.StreamUpdate{{Outcome: message.StreamUnavailable}}, len(r.copies))
 	}

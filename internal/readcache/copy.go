@@ -69,10 +69,14 @@ func (c *databaseCopy) findStateLocked(target kvclient.CacheTarget) *state {
 	return nil
 }
 
+func (c *databaseCopy) isBypassedLocked() bool {
+	return c.bypassDuration != 0 && c.database.cache.config.Runtime.Now() < c.bypassUntil
+}
+
 func (c *databaseCopy) covers(target kvclient.CacheTarget) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.bypassDuration != 0 && c.database.cache.config.Runtime.Now() < c.bypassUntil {
+	if c.isBypassedLocked() {
 		return false
 	} else if target.Snapshot == 0 {
 		c.txnCount++

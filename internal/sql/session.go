@@ -39,6 +39,8 @@ type Session struct {
 	runner       *transaction.Runner
 	// repeatedCost is the part of the meter's total that RecordRepetition has attributed.
 	repeatedCost admission.Cost
+	// inputHash is that of the text of StartEarlyCheck until the next Suspend, and otherwise zero.
+	inputHash uint32
 	// idleSize is what chargeIdleMemory has reserved.
 	idleSize int64
 	// unadmittedStepCount is the work of the messages since the budget last admitted or delayed the session.
@@ -139,6 +141,7 @@ func (s *Session) Suspend() {
 	s.meter.Stop()
 	s.meter.SwitchStatement()
 	s.buffer.Release()
+	s.trainCheckPredictor()
 	s.publishIdle()
 	s.executor.ReleaseActivity()
 	s.runner.MarkIdle()

@@ -45,11 +45,12 @@ type tenantState struct {
 	nextThrottleLogTime atomic.Int64
 
 	// upgradeMutex guards isUpgraded.
-	upgradeMutex sync.Mutex
-	isUpgraded   bool
-	quotas       compiler.Quotas
-	hotRows      hotrow.Queues
-	usage        usageTable
+	upgradeMutex   sync.Mutex
+	isUpgraded     bool
+	checkPredictor checkPredictor
+	quotas         compiler.Quotas
+	hotRows        hotrow.Queues
+	usage          usageTable
 	// unreportedCost is the admission.Cost that Options.Loads has yet to learn.
 	unreportedCost    atomic.Int64
 	forwardedSettings atomic.Pointer[decodedSettings]

@@ -55,6 +55,9 @@ const urgentTxnCount = 4
 
 func (t *storageTxn) isUrgent() bool { return t.txnCount <= urgentTxnCount }
 
+// IsUrgent reports whether the session's next storage transaction is exempt from rounds.
+func (r *Runner) IsUrgent() bool { return r.storage.txnCount < urgentTxnCount }
+
 // beginProbe starts a transaction that reads only to estimate. It must not wait for a lock, which the session's transaction may hold.
 func (t *storageTxn) beginProbe() kv.Txn {
 	r := t.runner
