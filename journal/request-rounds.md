@@ -9,7 +9,7 @@ None of them held a commit, so each had its own append and syncs. On a network o
 
 - **A task waits, not a frame.** `WaitForRound` parks the task before it encodes its request, and the worker resumes all parked tasks at the end of one batch. So the transport and the messages know nothing
   of rounds, and an urgent request does not split a round by taking its frames along.
-- **A round starts one period after the previous one.** The period is 2.5 round trips, and at most 2 ms. The first request after a pause leaves at once, and a lightly loaded node has no loop at all.
+- **A round starts one period after the previous one.** The period is 2.5 round trips, within 0.4 to 2 ms. The first request after a pause leaves at once, and a lightly loaded node has no loop at all.
 - **These do not wait:** logins, a session's first four transactions (and so every HTTP request), blocks, holders of locks, and a task that has had a reply within the last period.
   The last rule keeps a join or a closed loop from paying for one round per step.
 - **Polls are paced only while tasks are held,** three times per round. That replaced an estimate of the event rate.

@@ -10,7 +10,7 @@ import (
 // The requests of one round share a write to each storage node, a wake-up there, a Raft append and its syncs. A round starts one
 // period after the previous one, so a request that follows a pause does not wait. See journal/request-rounds.md.
 const (
-	// The period is roundTripsPerPeriod times the round trip to storage, up to maxRoundPeriod. Below minRoundPeriod, there are no rounds.
+	// The period is roundTripsPerPeriod times the round trip to storage, within these bounds.
 	roundTripsPerPeriod            = 2.5
 	minRoundPeriod, maxRoundPeriod = 400 * time.Microsecond, 2 * time.Millisecond
 	// While it holds tasks, an idle loop polls pollsPerRound times per period, so that several events share a wake-up.
@@ -47,7 +47,7 @@ func (processRounds) HoldsCaller() bool {
 // waitsForRounds exempts a task that has had a reply within the last period. Its requests depend on each other, as those of a join, of
 // a page or of a batch job do, so rounds would limit its rate.
 func (t *Task) waitsForRounds(period time.Duration) bool {
-	return period > 0 && t.resumeTime-t.replyTime >= period
+	return t.resumeTime-t.replyTime >= period
 }
 
 func (processRounds) WaitForRound() {
@@ -71,11 +71,7 @@ type roundSchedule struct {
 func (s *roundSchedule) getRoundTrip() time.Duration { return time.Duration(s.roundTrip.Load()) }
 
 func (s *roundSchedule) getPeriod() time.Duration {
-	period := min(time.Duration(float64(s.getRoundTrip())*roundTripsPerPeriod), maxRoundPeriod)
-	if period < minRoundPeriod {
-		return 0
-	}
-	return period
+	return max(minRoundPeriod, min(time.Duration(float64(s.getRoundTrip())*roundTripsPerPeriod), maxRoundPeriod))
 }
 
 // releaseIfDue moves the held tasks to batch if their round is due, and reports whether it did.

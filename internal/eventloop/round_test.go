@@ -33,5 +33,4 @@ func TestRoundsDoNotHoldDependentRequests(t *testing.T) {
 	const period, replyTime = maxRoundPeriod, time.Hour
 	require.True(t, (&Task{replyTime: replyTime, resumeTime: replyTime + period}).waitsForRounds(period))
 	require.False(t, (&Task{replyTime: replyTime, resumeTime: replyTime + period/2}).waitsForRounds(period))
-	require.False(t, (&Task{replyTime: replyTime, resumeTime: replyTime + period}).waitsForRounds(0))
 }
