@@ -77,7 +77,7 @@ type Cache struct {
 func New(ctx context.Context, config Config) *Cache {
 	return &Cache{
 		config: config, ctx: ctx, copies: map[*databaseCopy]struct{}{},
-		checks: checkTable{openRounds: map[queueKey]*round{}}, waiterPool: sync.Pool{New: func() any { return new(waiter) }},
+		checks: checkTable{openRounds: map[queueKey]*round{}, sentCounts: map[queueKey]int{}}, waiterPool: sync.Pool{New: func() any { return new(waiter) }},
 	}
 }
 

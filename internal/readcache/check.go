@@ -3,12 +3,11 @@ package readcache
 import (
 	"context"
 	"errors"
-	"runtime"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/baltra/baltradb/internal/eventloop"
+	"github.com/baltra/baltradb/internal/invariants"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
@@ -16,8 +15,8 @@ import (
 
 // A round is one freshness check. Reads join it until its first one, the owner, closes and sends it. So it is sent after each has begun.
 // The owner closes it when the query node's next round starts or, if its reads do not wait for that, at the end of the event loop's batch.
-// Outside the loop, it lets the runnable goroutines join first if minBusyCheckCount rounds are in flight.
-const minBusyCheckCount = 2
+// Outside the loop, it closes it once fewer than maxSentCount such rounds are in flight, which needs no timer.
+const maxSentCount = 3
 
 type roundKind uint8
 
@@ -37,11 +36,10 @@ type queueKey struct {
 
 // checkTable has the rounds that reads can still join.
 type checkTable struct {
-	// sentCount is the number of rounds in flight.
-	sentCount atomic.Int32
-
 	mutex      sync.Mutex
 	openRounds map[queueKey]*round
+	// sentCounts has the numbers of rounds in flight, and no zero.
+	sentCounts map[queueKey]int
 }
 
 // round is guarded by the table's mutex while it is open, and then belongs to its owner until that wakes the others.
@@ -49,6 +47,8 @@ type round struct {
 	key queueKey
 	// quorum is the owner's.
 	quorum routing.Quorum
+	// isPaced is set while the owner waits for the reply to another round.
+	isPaced bool
 	// waiters starts with the owner.
 	waiters []*waiter
 	// copies has no duplicates, and is parallel to body.Checks.
@@ -126,9 +126,8 @@ func (d *database) joinRound(kind roundKind) (own *waiter, owned *round) {
 func (c *Cache) runRound(ctx context.Context, r *round, rounds eventloop.Rounds) {
 	var appliedUpdates []message.StreamUpdate
 	defer func() { r.finish(appliedUpdates) }()
-	c.closeRound(r, rounds)
-	c.checks.sentCount.Add(1)
-	defer c.checks.sentCount.Add(-1)
+	c.checks.closeRound(ctx, r, rounds)
+	defer c.checks.recordReply(r.key)
 	updates := c.sendRound(ctx, r)
 	for index, checked := range r.copies {
 		checked.applyUpdate(r.body.Checks[index].Offset, &updates[index])
@@ -136,18 +135,52 @@ func (c *Cache) runRound(ctx context.Context, r *round, rounds eventloop.Rounds)
 	appliedUpdates = updates
 }
 
-func (c *Cache) closeRound(r *round, rounds eventloop.Rounds) {
+func (t *checkTable) closeRound(ctx context.Context, r *round, rounds eventloop.Rounds) {
 	switch {
 	case rounds != nil:
 		rounds.WaitForRound()
 	case eventloop.IsAttached():
 		eventloop.YieldToBatchEnd()
-	case c.checks.sentCount.Load() >= minBusyCheckCount:
-		runtime.Gosched()
+	default:
+		t.waitForReply(ctx, r)
 	}
-	c.checks.mutex.Lock()
-	defer c.checks.mutex.Unlock()
-	delete(c.checks.openRounds, r.key)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	delete(t.openRounds, r.key)
+	t.sentCounts[r.key]++
+}
+
+// waitForReply returns once a further round of r.key may be sent, or ctx is done.
+func (t *checkTable) waitForReply(ctx context.Context, r *round) {
+	t.mutex.Lock()
+	isPaced, owner := t.sentCounts[r.key] >= invariants.VaryValue("maxSentCount", maxSentCount, 1), r.waiters[0]
+	r.isPaced = isPaced
+	t.mutex.Unlock()
+	if isPaced && !owner.event.Wait(ctx) {
+		// The event must be clear when its waiter is reused.
+		t.mutex.Lock()
+		r.wakeOwnerLocked()
+		t.mutex.Unlock()
+		owner.event.Wait(context.Background())
+	}
+}
+
+func (t *checkTable) recordReply(key queueKey) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.sentCounts[key]--; t.sentCounts[key] == 0 {
+		delete(t.sentCounts, key)
+	}
+	if open := t.openRounds[key]; open != nil {
+		open.wakeOwnerLocked()
+	}
+}
+
+func (r *round) wakeOwnerLocked() {
+	if r.isPaced {
+		r.isPaced = false
+		r.waiters[0].event.Set()
+	}
 }
 
 // finish wakes the reads, and recycles r. updates is nil if the round has failed.

@@ -138,7 +138,7 @@ func TestPanicInFreshnessCheckWakesItsReads(t *testing.T) {
 		d := c.createDatabase("shop", 10)
 		d.readRow(100, 0)
 		const readerCount = 16
-		// The readers share a round.
+		// The readers beyond the first few share a round.
 		c.panicsInCheck.Store(true)
 		isFinished := make(chan bool)
 		for range readerCount {

@@ -81,11 +81,12 @@ func TestEarlyCheckReplacesThatOfTheStatement(t *testing.T) {
 }
 
 func TestEarlyCheckCoversOnlyTheFirstStatement(t *testing.T) {
-	const script = sumQuery + "; " + sumQuery
-	s, c := startEarlyCheckingShop(t, script)
-	s.hooked.afterReply.Store(new(func() { assert.NoError(t, s.cluster.DeleteDatabase(t.Context(), "shop")) }))
-	require.Equal(t, "57P04", s.reader.TryRun(script))
-	require.EqualValues(t, 1, c.earlyCount.Load())
+	for _, script := range []string{sumQuery + "; " + sumQuery, "BEGIN READ ONLY; " + sumQuery + "; COMMIT; " + sumQuery, sumQuery + "; ROLLBACK; " + sumQuery} {
+		s, c := startEarlyCheckingShop(t, script)
+		s.hooked.afterReply.Store(new(func() { assert.NoError(t, s.cluster.DeleteDatabase(t.Context(), "shop")) }))
+		require.Equal(t, "57P04", s.reader.TryRun(script))
+		require.EqualValues(t, 1, c.earlyCount.Load())
+	}
 }
 
 func TestEarlyCheckEndsWithTheFirstWait(t *testing.T) {

@@ -31,6 +31,7 @@ type delayedCluster struct {
 	t             *testing.T
 	client        *kvclient.Client
 	panicsInCheck atomic.Bool
+	usesRounds    bool
 }
 
 func (c *delayedCluster) SendToQuorum(ctx context.Context, quorum routing.Quorum, clusterKey, voters, request []byte) ([]byte, error) {
@@ -42,8 +43,8 @@ func (c *delayedCluster) SendToQuorum(ctx context.Context, quorum routing.Quorum
 }
 
 // HoldsCaller and WaitForRound implement eventloop.Rounds.
-func (*delayedCluster) HoldsCaller() bool { return true }
-func (*delayedCluster) WaitForRound()     { time.Sleep(time.Microsecond) }
+func (c *delayedCluster) HoldsCaller() bool { return c.usesRounds }
+func (*delayedCluster) WaitForRound()       { time.Sleep(time.Microsecond) }
 
 func runInVirtualTime(t *testing.T, cacheSize int64, run func(*delayedCluster)) {
 	synctest.Test(t, func(t *testing.T) {
@@ -126,7 +127,14 @@ func TestReadAfterEachIdleTimeSeesTheLastWrite(t *testing.T) {
 }
 
 func TestConcurrentReadsShareOnlyLaterChecks(t *testing.T) {
+	for _, usesRounds := range []bool{false, true} {
+		checkSharingOfChecks(t, usesRounds)
+	}
+}
+
+func checkSharingOfChecks(t *testing.T, usesRounds bool) {
 	runInVirtualTime(t, 1<<20, func(c *delayedCluster) {
+		c.usesRounds = usesRounds
 		databases := []*testDatabase{c.createDatabase("first", 1), c.createDatabase("second", 1)}
 		var readers sync.WaitGroup
 		for _, d := range databases {
