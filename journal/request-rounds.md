@@ -65,3 +65,28 @@ The last three rows kept a connection's first six reads out of the loop.
 
 **Wrong guess:** that the load alone could turn the loop on. A few clients that each wait for their answer lose a third of their rate to its queue, although no round holds them.
 So below a round trip of 1 ms, the reads must also come from 128 connections within 250 ms. Two processors now suffice.
+
+## Outside the loop
+
+**Wrong guess:** that freshness checks need no pacing once the loop serves every heavy load. A closed loop of 32 or 96 clients on loopback leaves it off. Three alternating runs on five busy cores:
+
+| 96 clients | Write calls per operation | CPU |
+| --- | --- | --- |
+| 83917fea | 1.9, 1.9, 2.0 | 165, 173, 180 |
+| Each check leaves at once, or after a yield to Go's scheduler | 2.4 to 2.8 | 177 to 238 |
+| 83917fea, in a second series | 1.9, 1.9, 1.9 | 190, 178, 175 |
+| **At most three checks in flight** | 2.3, 2.2, 2.2 | 197, 182, 211 |
+
+The remaining writes are probably those that the ping window had saved. Such a load therefore costs up to a tenth more than at 83917fea, and `--event-loop always` is the remedy where CPU time matters more than its rate.
+
+## Checking before the statement
+
+A cached read waits for its check in the middle of the executor, about 40 calls deep, and resumes a round trip later with cold caches, now often on another worker. So the check is sent when the statement's first message has
+arrived, the connection is suspended without a stack, and the statement then runs in one piece.
+
+- **Which statements.** Each database remembers 32 hashes of texts whose first wait was a check. The prototype had tested for the word `SELECT`, which would cost `SELECT nextval(...)` or `SELECT ... FOR UPDATE` a round trip each time.
+- **Why it is safe.** The check follows the arrival of the buffered input, so the statement may take effect at that moment. Its result lives in the session's meter, is used once, and ends with the meter's first pause.
+  Every request to storage, sleep, lock wait and further read of the socket pauses the meter, so a second statement, or a read after a wait, has its own check.
+- **Its cost.** No context of the statement exists yet, so the check has a timeout of 100 ms. The statement's time is also spent after the reply, and no longer during the wait for the round.
+
+In one cluster on five busy cores, at 9,000 operations/s and 3 ms, 33 alternating turns of 2 s had medians of 140 + 89 µs (query node + storage) without it, and 132 + 82 with it. The query node's turns ranged from 121 to 171.

@@ -5,6 +5,7 @@ import (
 	"strconv"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/eventloop"
 	"github.com/baltra/baltradb/internal/kv"
+	"github.com/baltra/baltradb/internal/kv/message"
 	"github.com/baltra/baltradb/internal/kvclient"
 	"github.com/baltra/baltradb/internal/kvclient/routing"
 	"github.com/baltra/baltradb/internal/pgwire"
@@ -23,12 +25,28 @@ import (
 // earlyCheckCluster holds every caller for no time, and counts the early checks.
 type earlyCheckCluster struct {
 	*hookedCluster
-	earlyCount   atomic.Int64
-	dropsReplies atomic.Bool
+	clock.Runtime
+	earlyCount, homeReadCount atomic.Int64
+	dropsReplies              atomic.Bool
 }
 
 func (*earlyCheckCluster) HoldsCaller() bool { return true }
 func (*earlyCheckCluster) WaitForRound()     {}
+
+// AfterFunc lets only the check whose reply is dropped time out.
+func (c *earlyCheckCluster) AfterFunc(delay time.Duration, action func()) clock.Timer {
+	if !c.dropsReplies.Load() {
+		delay = time.Hour
+	}
+	return c.Runtime.AfterFunc(delay, action)
+}
+
+func (c *earlyCheckCluster) Send(ctx context.Context, clusterKey, request []byte) ([]byte, error) {
+	if message.Type(request[0]) == message.TypeRead {
+		c.homeReadCount.Add(1)
+	}
+	return c.hookedCluster.Send(ctx, clusterKey, request)
+}
 
 // earlyCheckCounter is a kvclient.DatabaseCache.
 type earlyCheckCounter struct {
@@ -52,19 +70,20 @@ func (c *earlyCheckCluster) SendToQuorum(ctx context.Context, quorum routing.Quo
 // startEarlyCheckingShop returns a shop whose reader's next run of script follows an early check.
 func startEarlyCheckingShop(t *testing.T, script string) (*shop, *earlyCheckCluster) {
 	s := startShop(t, readcache.ModeNever)
-	c := &earlyCheckCluster{hookedCluster: s.hooked}
-	cache := readcache.New(t.Context(), readcache.Config{Router: c, Runtime: clock.SystemRuntime, Mode: readcache.ModeAlways, Size: 64 << 20})
-	client := s.cluster.NewClient(kvclient.Config{Sender: s.hooked, Rounds: c, OpenCache: func(source kvclient.CacheSource) kvclient.DatabaseCache {
+	c := &earlyCheckCluster{hookedCluster: s.hooked, Runtime: clock.SystemRuntime}
+	cache := readcache.New(t.Context(), readcache.Config{Router: c, Runtime: c, Mode: readcache.ModeAlways, Size: 64 << 20})
+	client := s.cluster.NewClient(kvclient.Config{Sender: c, Rounds: c, OpenCache: func(source kvclient.CacheSource) kvclient.DatabaseCache {
 		return earlyCheckCounter{cache.OpenDatabase(source), c}
 	}})
 	s.readerURL = sqltest.StartNodeWithOptions(t, s.cluster, sql.Options{Cluster: client}, pgwire.Options{}).GetURL("shop")
 	s.statistics, s.reader = &cache.Statistics, sqltest.Connect(t, s.readerURL)
 	s.requireSumUntilCached("200")
-	for runCount := 0; c.earlyCount.Load() == 0; runCount++ {
+	// An occasional read at home withdraws the prediction.
+	for runCount := 0; c.earlyCount.Swap(0) == 0 || c.homeReadCount.Load() > 0; runCount++ {
 		require.Less(t, runCount, 50, "the script is never checked early")
+		c.homeReadCount.Store(0)
 		s.reader.Run(script)
 	}
-	c.earlyCount.Store(0)
 	return s, c
 }
 
