@@ -84,6 +84,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Containment: code that does not meter itself](containment.md)
 - [CPU scheduling: slots, and yielding through the network poller](cpu-scheduling.md)
 - [Light tenants behind a backlog of the slots](slot-starvation.md)
+- [One scheduler: a model and a plan](one-scheduler.md)
 - [Overload of a node: a self-clocking gate](overload-gate.md)
 - [Admission of connections](connection-admission.md)
 - [Stable overload: late refusals, health, and creation without the system range](stable-overload.md)

@@ -189,7 +189,9 @@ func (s *Scheduler) transferSlot(share *Share, elapsed time.Duration, regrant fu
 	totalSlotTime.Add(int64(elapsed))
 	s.resize()
 	s.mutex.Lock()
-	share.service, share.lastSlotTime = share.service+elapsed, min(elapsed, maxSlotTime)
+	// A tenant with further waiters loses its lag sooner, so that many which become busy at once do not delay a light one.
+	weightedService := share.service + elapsed*time.Duration(1+len(share.waiters))
+	share.service, share.lastSlotTime = max(share.service+elapsed, min(weightedService, s.virtualTime)), min(elapsed, maxSlotTime)
 	s.servedTime, share.overdueTime = s.servedTime+elapsed, max(0, share.overdueTime-elapsed)
 	if len(s.waiting) > 0 {
 		hasSlotQueue.Store(true)

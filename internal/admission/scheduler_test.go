@@ -115,3 +115,11 @@ func TestStreamOfNewTenantsLeavesShortGrantsHalfOfEqualShare(t *testing.T) {
 	}
 	require.Less(t, model.source.now-start, grantCount*grantTime*tenantCount*overdueFactor*11/10)
 }
+
+func TestLightTenantPrecedesBacklogFromItsStart(t *testing.T) {
+	const tenantCount, workTime = 50, 5 * time.Millisecond
+	model := newSlotModel()
+	model.advanceTime(time.Second)
+	model.startBacklog(tenantCount)
+	require.Less(t, model.measureLatency(new(Share), workTime), tenantCount*workTime/4)
+}
