@@ -21,16 +21,20 @@ const initialPoolSize = 2
 
 // OverloadOptions configure pooled tenants that reconnect after each error, and an event that overloads the query nodes.
 type OverloadOptions struct {
-	Scenario  string        `default:"spike" enum:"spike,connection-per-query,node-loss,cold-start" json:"scenario" help:"The event: spike, connection-per-query, node-loss (the pools leave the second half of the query nodes) or cold-start (all pools fill at once)."`
+	Scenario  string        `default:"spike" enum:"spike,connection-per-query,node-loss,cold-start,request-loops,small-apps,runaway-scans,viral-pages,uploads" json:"scenario" help:"The event: spike, connection-per-query, node-loss (the pools leave the second half of the query nodes), cold-start (all pools fill at once), or the noisy apps of request-loops, small-apps, runaway-scans, viral-pages or uploads."`
 	Step      string        `default:"all" enum:"all,setup,run,delete" json:"-" help:"One of setup (create the databases, replacing old ones), run, all (setup, then run), delete."`
 	Prefix    string        `default:"overload" json:"prefix" help:"Prefix of the databases' names."`
 	Databases int           `default:"300" json:"databases" help:"Number of pooled databases."`
 	Idle      int           `default:"100" json:"idle" help:"Number of idle databases, which get the first queries."`
+	Reports   int           `default:"20" json:"reports" help:"Number of databases that aggregate 10,000 rows once per second."`
 	PoolSize  int           `default:"10" json:"pool_size" help:"Most connections of each pool."`
 	Rate      float64       `default:"5000" json:"rate" help:"Statements per second of all pools."`
 	SpikeRate float64       `default:"30000" json:"spike_rate" help:"Statements per second of all pools during a spike."`
 	Quiet     time.Duration `default:"5s" json:"quiet_ns" help:"Length of the phases before the event and after the recovery."`
 	Event     time.Duration `default:"10s" json:"event_ns" help:"Length of the event."`
+
+	NoisyApps int     `group:"Noisy apps" json:"noisy_apps" help:"Number of databases. Default: the scenario's."`
+	NoisyRate float64 `group:"Noisy apps" json:"noisy_rate" help:"Statements per second of all of them. Default: the scenario's, or a closed loop."`
 
 	StormRate        float64 `group:"Connection per query" default:"1500" json:"storm_rate" help:"Connections per second of the app that connects for each query."`
 	StormConnections int     `group:"Connection per query" default:"8000" json:"storm_connections" help:"Most connections that it has open."`
@@ -39,12 +43,14 @@ type OverloadOptions struct {
 	Options
 }
 
-// overload numbers its databases from zero: the pooled ones, the idle ones, and the one that connects for each query.
+// overload numbers its databases from zero: the pooled ones, the idle ones, the one that connects for each query, the
+// reporting ones and the noisy ones.
 type overload struct {
 	*generator
 	options                      OverloadOptions
 	cluster                      *client.Cluster
 	eventStartTime, eventEndTime time.Duration
+	reports, noisyApps           appGroup
 }
 
 // RunOverload runs the overload workload. The report is nil if the step measures nothing.
@@ -56,7 +62,8 @@ func RunOverload(ctx context.Context, environment Environment, options OverloadO
 		return nil, err
 	}
 	o := &overload{generator: newGenerator("overload", environment, options.Options, options), options: options, cluster: cluster}
-	databaseCount := options.Databases + options.Idle + 1
+	o.reports, o.noisyApps = makeAppGroups(options)
+	databaseCount := o.noisyApps.firstIndex + o.noisyApps.appCount
 	switch options.Step {
 	case "delete":
 		return nil, cmp.Or(o.deleteDatabases(ctx, databaseCount, o.makeName), o.checkSkippedSteps())
@@ -79,6 +86,9 @@ func (o OverloadOptions) validate(cluster *client.Cluster) error {
 		o.Options.validate(o.Prefix),
 		checkRange("--databases", o.Databases, 1, maxConnectionCount),
 		checkRange("--idle", o.Idle, 0, maxDatabaseCount),
+		checkRange("--reports", o.Reports, 0, maxConnectionCount/max(1, o.PoolSize)),
+		checkRange("--noisy-apps", o.NoisyApps, 0, maxConnectionCount/max(1, o.PoolSize)),
+		checkRange("--noisy-rate", o.NoisyRate, 0, maxRate),
 		checkRange("--pool-size", o.PoolSize, 1, min(maxPoolSize, maxConnectionCount/max(1, o.Databases))),
 		checkRange("--rate", o.Rate, 1, maxRate),
 		checkRange("--spike-rate", o.SpikeRate, 1, maxRate),
@@ -96,6 +106,11 @@ func (o *overload) makeName(index int) string {
 func (o *overload) createIndexedDatabase(ctx context.Context, index int) error {
 	if idleIndex := index - o.options.Databases; 0 <= idleIndex && idleIndex < o.options.Idle {
 		return o.createDatabase(ctx, makeIdleDefinition(o.makeName(index)))
+	}
+	for _, group := range []appGroup{o.noisyApps, o.reports} {
+		if index >= group.firstIndex {
+			return o.createDatabase(ctx, makeArticleDefinition(o.makeName(index), group.rowCount))
+		}
 	}
 	return o.createDatabase(ctx, makeItemDefinition(o.makeName(index)))
 }
@@ -115,8 +130,13 @@ func (o *overload) measure(ctx context.Context) (*report.Report, error) {
 	if err != nil {
 		return nil, err
 	}
+	reportPools, reportError := o.addApps(o.reports, 0, o.recorder.GetDuration())
+	noisyPools, noisyError := o.addApps(o.noisyApps, o.eventStartTime, o.eventEndTime)
+	if err := cmp.Or(reportError, noisyError); err != nil {
+		return nil, err
+	}
 	o.addFirstQueries(o.options.Idle, func(index int) string { return o.makeName(o.options.Databases + index) })
-	for _, pool := range pools {
+	for _, pool := range slices.Concat(pools, reportPools, noisyPools) {
 		defer pool.closeIdle()
 	}
 	if o.options.Scenario == "cold-start" {
@@ -144,6 +164,12 @@ func (o *overload) getNodeCount() int {
 	return o.cluster.GetNodeCount()
 }
 
+func (o *overload) newPool(index int, operation checkedOperation) (_ *reconnectingPool, err error) {
+	pool := &reconnectingPool{name: o.makeName(index), usesPreparedStatements: o.usesPreparedStatements(index), runOperation: operation}
+	pool.dialer, err = o.cluster.NewDialer(pool.name)
+	return pool, err
+}
+
 func (o *overload) addPools() (pools []*reconnectingPool, err error) {
 	arrivals := o.addStream(o.recorder.AddSeries("pooled"), o.options.Rate)
 	arrivals.isUniform, arrivals.lag = true, o.recorder.AddDetail("(generator lag)")
@@ -157,8 +183,8 @@ func (o *overload) addPools() (pools []*reconnectingPool, err error) {
 	// The other series count an operation when it was due, which overstates the goodput of a phase that leaves a backlog.
 	completions := o.recorder.AddDetail("completed in this phase")
 	for index := range o.options.Databases {
-		pool := &reconnectingPool{name: o.makeName(index), usesPreparedStatements: o.usesPreparedStatements(index)}
-		if pool.dialer, err = o.cluster.NewDialer(pool.name); err != nil {
+		pool, err := o.newPool(index, runItemStatement)
+		if err != nil {
 			return nil, err
 		}
 		pools = append(pools, pool)

@@ -19,8 +19,13 @@ func makeItemDefinition(name string) databaseDefinition {
 		INSERT INTO item SELECT id, '%s/' || id, 0 FROM generate_series(0, %d) id`, name, itemCount-1)}}
 }
 
+type queryFunc func(statement string, arguments ...string) (client.Rows, error)
+
+// checkedOperation runs statements on the named database through query, and checks their answers.
+type checkedOperation func(name string, random *rand.Rand, query queryFunc) error
+
 // runItemStatement reads or updates one row of the named database through query, and checks the answer.
-func runItemStatement(name string, random *rand.Rand, query func(statement string, arguments ...string) (client.Rows, error)) error {
+func runItemStatement(name string, random *rand.Rand, query queryFunc) error {
 	statement, id := "SELECT label FROM item WHERE id = $1", strconv.Itoa(app.PickZipf(random, itemCount))
 	if random.IntN(100) < updatePercent {
 		statement = "UPDATE item SET view_count = view_count + 1 WHERE id = $1 RETURNING label"
@@ -38,6 +43,7 @@ type reconnectingPool struct {
 	name                   string
 	dialer                 *client.Dialer
 	usesPreparedStatements bool
+	runOperation           checkedOperation
 
 	mutex sync.Mutex
 	idle  []nodeConnection
@@ -77,7 +83,7 @@ func (p *reconnectingPool) runStatement(ctx context.Context, connection nodeConn
 		connection.UsesPreparedStatements = p.usesPreparedStatements
 	}
 	connection.SetDeadline(time.Now().Add(timeout))
-	if err := runItemStatement(p.name, random, connection.Query); err != nil {
+	if err := p.runOperation(p.name, random, connection.Query); err != nil {
 		connection.Close()
 		return addDatabaseName(p.name, err)
 	}
