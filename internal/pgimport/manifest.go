@@ -2,11 +2,13 @@ package pgimport
 
 import (
 	"cmp"
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"io"
 	"net/url"
 	"regexp"
+	"slices"
 	"strings"
 
 	"golang.org/x/text/encoding/unicode"
@@ -82,12 +84,58 @@ func CheckDistinctSources(jobs []Job) error {
 var (
 	lineEndPattern       = regexp.MustCompile(`\r\n?|\n`)
 	manifestEntryPattern = regexp.MustCompile(`^"?([^\s,;|"]+)"?[\s,;|]+"?([^\s"]+)"?$`)
-	// headerPattern matches a line without a URI that has a column of names and one of sources.
-	headerPattern = regexp.MustCompile(`(?i)^[^:]*(name|database|target)[^:]*[\s,;|][^:]*(ur[il]|source|from|connection|dsn)[^:]*$`)
+	nameColumnPattern    = regexp.MustCompile(`(?i)^\s*((new|target|database|db|app)[ _]?)*(name|database|target)\s*$`)
+	sourceColumnPattern  = regexp.MustCompile(`(?i)^[^:]*(\b|_)(ur[il]|source|from|connection|dsn)(\b|_)[^:]*$`)
 )
 
-// ReadManifest parses lines of a name and a source URI, separated by white space, a comma, a semicolon or a vertical bar. It skips
-// empty rows, comments, a header row, and the title above that.
+// A manifestLayout locates the fields of a row. The zero value is that of a manifest without a header, whose rows have only two.
+type manifestLayout struct {
+	separator                           rune
+	columnCount, nameIndex, sourceIndex int
+}
+
+func splitRow(line string, separator rune) []string {
+	if separator == ' ' {
+		return strings.Fields(line)
+	}
+	reader := csv.NewReader(strings.NewReader(line))
+	reader.Comma, reader.TrimLeadingSpace, reader.LazyQuotes = separator, separator != '\t', true
+	fields, _ := reader.Read() // The caller rejects a row without fields.
+	return fields
+}
+
+// findHeader returns the layout of the header row, and the index of the line after it. Only a title can precede it.
+func findHeader(lines []string) (_ manifestLayout, firstRowIndex int) {
+	for index := 0; index < len(lines) && !strings.Contains(lines[index], "://"); index++ {
+		for _, separator := range ",;|\t " {
+			columns := splitRow(lines[index], separator)
+			layout := manifestLayout{separator, len(columns), slices.IndexFunc(columns, nameColumnPattern.MatchString), slices.IndexFunc(columns, sourceColumnPattern.MatchString)}
+			if layout.nameIndex >= 0 && layout.sourceIndex >= 0 && !strings.HasPrefix(lines[index], "#") {
+				return layout, index + 1
+			}
+		}
+	}
+	return manifestLayout{}, 0
+}
+
+func (l manifestLayout) parseRow(line string) (Job, error) {
+	if l.separator == 0 {
+		// A spreadsheet writes the separators of empty cells.
+		fields := manifestEntryPattern.FindStringSubmatch(strings.Trim(strings.Join(strings.Fields(line), " "), " ,;|"))
+		if fields == nil {
+			return Job{}, errors.New("expected a database name and a source URI; other columns need a header row such as name,url")
+		}
+		return NewJob(fields[1], fields[2])
+	}
+	fields := splitRow(line, l.separator)
+	if len(fields) <= max(l.nameIndex, l.sourceIndex) || len(fields) > l.columnCount && strings.Join(fields[l.columnCount:], "") != "" {
+		return Job{}, fmt.Errorf("the row has %d fields, and the header %d; quote a field that contains %q", len(fields), l.columnCount, l.separator)
+	}
+	return NewJob(strings.TrimSpace(fields[l.nameIndex]), strings.TrimSpace(fields[l.sourceIndex]))
+}
+
+// ReadManifest parses rows of a name and a source URI, separated by white space, a comma, a semicolon or a vertical bar. It skips
+// empty rows and comments.
 func ReadManifest(reader io.Reader) ([]Job, error) {
 	decoder := unicode.BOMOverride(unicode.UTF8.NewDecoder())
 	content, err := io.ReadAll(io.LimitReader(transform.NewReader(reader, decoder), maxManifestSize+1))
@@ -99,22 +147,15 @@ func ReadManifest(reader io.Reader) ([]Job, error) {
 	var jobs []Job
 	lineNumbers := map[string]int{}
 	lines := lineEndPattern.Split(string(content), -1)
-	for index := 0; index < len(lines) && !strings.Contains(lines[index], "://"); index++ {
-		if headerPattern.MatchString(lines[index]) && !strings.HasPrefix(lines[index], "#") {
-			clear(lines[:index+1])
-		}
-	}
-	for lineIndex, line := range lines {
-		// A spreadsheet writes the separators of empty cells.
-		line = strings.Trim(strings.Join(strings.Fields(line), " "), " ,;|")
-		if strings.Trim(line, ` ,;|"`) == "" || line[0] == '#' {
+	layout, firstRowIndex := findHeader(lines)
+	for lineIndex := firstRowIndex; lineIndex < len(lines); lineIndex++ {
+		text := strings.TrimFunc(lines[lineIndex], func(character rune) bool {
+			return strings.TrimSpace(string(character)) == "" || strings.ContainsRune(`,;|"`, character)
+		})
+		if text == "" || text[0] == '#' {
 			continue
 		}
-		fields := manifestEntryPattern.FindStringSubmatch(line)
-		if fields == nil {
-			return nil, fmt.Errorf("line %d: expected a database name and a source URI", lineIndex+1)
-		}
-		job, err := NewJob(fields[1], fields[2])
+		job, err := layout.parseRow(lines[lineIndex])
 		if err != nil {
 			return nil, fmt.Errorf("line %d: %w", lineIndex+1, err)
 		} else if lineNumber := lineNumbers[job.Name]; lineNumber != 0 {

@@ -24,7 +24,8 @@ func TestManifestSpellingsGiveTheSameJobs(t *testing.T) {
 		"\ufeffName,URL\r\na,postgres://u:p@h/a\r\n\"b\",\"postgres://h1,h2/b\"\r\n",
 		"# comment\r\r  a;postgres://u:p@h/a \rb\tpostgres://h1,h2/b",
 		utf16,
-		"Apps to move,\n,\nDatabase name | Source URL\na | postgres://u:p@h/a\n\"\",\"\"\nb,postgres://h1,h2/b,,\n",
+		"Apps to move,\n,\nDatabase name | Source URL\na | postgres://u:p@h/a\n\"\",\"\"\nb|postgres://h1,h2/b||\n",
+		"url,owner,name\npostgres://u:p@h/a,Ann,a\n\"postgres://h1,h2/b\",,b\n",
 	} {
 		actual, err := ReadManifest(strings.NewReader(content))
 		require.NoError(t, err)
@@ -39,6 +40,7 @@ func TestManifestErrorsNameTheLineAndHideThePassword(t *testing.T) {
 		"postgres://u:secret@h/a a":          "line 1: the database name does not match",
 		"\na postgres://u:secret%@h/a":       "line 2: the source of a is not a URI",
 		"a pg:/h/a\nb postgres://h/b":        "line 1: the source of a is not a URI",
+		"name,url\na,postgres://secret,h/a":  "line 2: the row has 3 fields",
 		"a postgres://u:1#secret@h/a":        "percent-encode",
 		"a postgres://h/a\na postgres://h/b": "line 2: the name a is also on line 1",
 	} {
