@@ -92,3 +92,10 @@ func (b *Binder) applyCommonCollation(common *types.Type, exprs []*plan.Expr) *t
 	}
 	return common.WithCollation(b.mergeCollations(exprs).Collation)
 }
+
+// makeCollatedOperator is MakeOperator for an expression that does not become part of a result of bindExpr.
+func (b *Binder) makeCollatedOperator(name string, left, right *plan.Expr) *plan.Expr {
+	operator := b.MakeOperator(name, left, right)
+	b.deriveCollation(operator)
+	return operator
+}

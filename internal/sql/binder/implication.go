@@ -222,7 +222,7 @@ func (b *Binder) normalizeInferredExpr(expr *plan.Expr) *plan.Expr {
 	case node.Kind == plan.ExprAny || node.Kind == plan.ExprAll:
 		return expandArrayComparison(&node)
 	case name != "" && isFixedValue(first) && !isFixedValue(node.Args[1]):
-		return b.normalizeInferredExpr(b.MakeOperator(commutedNames[name], node.Args[1], first))
+		return b.normalizeInferredExpr(b.makeCollatedOperator(commutedNames[name], node.Args[1], first))
 	case (name == "=" || name == "<>") && node.Args[1].Kind == plan.ExprConstant && node.Args[1].Type.Is(types.Bool) && !node.Args[1].Value.IsNull():
 		if node.Args[1].Value.GetBool() == (name == "=") {
 			return first
@@ -276,7 +276,7 @@ func (b *Binder) negateCondition(condition *plan.Expr) *plan.Expr {
 		return negated
 	case name != "":
 		if _, err := builtins.ResolveOperator(negatedNames[name], condition.Args[0].Type, condition.Args[1].Type, b.HasExtension); err == nil {
-			return b.MakeOperator(negatedNames[name], condition.Args[0], condition.Args[1])
+			return b.makeCollatedOperator(negatedNames[name], condition.Args[0], condition.Args[1])
 		}
 	}
 	return plan.NewBoolean(plan.ExprNot, condition)

@@ -169,9 +169,9 @@ func (b *selectionBuilder) compileCondition(condition *plan.Expr) testAppender {
 	case plan.ExprColumn:
 		return b.compileFixedTest(condition, fields.Equal, types.NewBool(true))
 	case plan.ExprNot:
-		if negated := args[0]; negated.Kind == plan.ExprOperator && negated.Call.Function.Comparison != builtins.NotComparison &&
+		if negated := args[0]; negated.Kind == plan.ExprOperator && getStoredComparison(negated.Call) != builtins.NotComparison &&
 			negated.Args[0].Type.Family == negated.Args[1].Type.Family {
-			passing := (fields.Less | fields.Equal | fields.Greater) &^ passingOutcomes[negated.Call.Function.Comparison][0]
+			passing := (fields.Less | fields.Equal | fields.Greater) &^ passingOutcomes[getStoredComparison(negated.Call)][0]
 			return b.compileComparison(b.findColumn(negated.Args[0]), passing, negated.Args[1])
 		}
 		return b.compileFixedTest(args[0], fields.Equal, types.NewBool(false))
@@ -260,6 +260,14 @@ func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fi
 	}
 }
 
+// getStoredComparison returns NotComparison for an order of strings that storage does not know.
+func getStoredComparison(call *builtins.Call) builtins.Comparison {
+	if call.TextOrder != collation.CodePoints {
+		return builtins.NotComparison
+	}
+	return call.Function.Comparison
+}
+
 // passingOutcomes has the outcomes that satisfy each comparison if the column is its left operand, and its right one.
 var passingOutcomes = [...][2]fields.Outcomes{
 	builtins.Equal:          {fields.Equal, fields.Equal},
@@ -271,11 +279,9 @@ var passingOutcomes = [...][2]fields.Outcomes{
 }
 
 func (b *selectionBuilder) compileOperator(condition *plan.Expr) testAppender {
-	left, right, comparison := condition.Args[0], condition.Args[1], condition.Call.Function.Comparison
+	left, right, comparison := condition.Args[0], condition.Args[1], getStoredComparison(condition.Call)
 	column := b.findColumn(left)
 	switch {
-	case condition.Call.TextOrder != collation.CodePoints:
-		return nil
 	case condition.Kind == plan.ExprAny:
 		return b.compileArrayComparison(condition)
 	case column != nil && condition.Name == "~~" && column.Type.Family == types.FamilyText:
@@ -315,7 +321,7 @@ func (b *selectionBuilder) compileComparison(column *catalog.Column, passing fie
 }
 
 func (b *selectionBuilder) compileArrayComparison(condition *plan.Expr) testAppender {
-	column, passing, array := b.findColumn(condition.Args[0]), passingOutcomes[condition.Call.Function.Comparison][0], condition.Args[1]
+	column, passing, array := b.findColumn(condition.Args[0]), passingOutcomes[getStoredComparison(condition.Call)][0], condition.Args[1]
 	if column == nil || passing == 0 || !isOrderedAsStored(column.Type) || array.Type.Element == nil || array.Type.Element.Family != column.Type.Family {
 		return nil
 	}

@@ -37,6 +37,10 @@ func TestEqualSchemasWithOtherCollationsShareNoPlan(t *testing.T) {
 		require.Equal(t, expected, connection.Run("SELECT array_agg(w ORDER BY w) FROM unnest('{ab,B,a_c}'::text[]) w"))
 		connection.Run("CREATE TABLE words (word text); INSERT INTO words VALUES ('ab'), ('B'), ('a_c')")
 		require.Equal(t, expected, connection.Run("SELECT array_agg(word ORDER BY word) FROM words"))
+		connection.Run(`CREATE FUNCTION is_less(a text, b text) RETURNS bool LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN a < b; END';
+			ALTER TABLE words ADD is_early bool GENERATED ALWAYS AS (word < 'a') STORED`)
+		require.Equal(t, order == int(collation.CodePoints), connection.Run("SELECT is_less(word, 'a') FROM words WHERE word = 'B'") == "t")
+		require.Equal(t, order == int(collation.CodePoints), connection.Run("INSERT INTO words VALUES ('B') RETURNING is_early") == "t")
 	}
 }
 
