@@ -109,6 +109,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 ## SQL
 
 - [Query planning without statistics](query-planning.md)
+- [A started query keeps its settings, catalog and snapshot](started-queries.md)
 - [Policy functions: remember results, and batch their reads](routine-memo.md)
 - [Query execution: registers, closures and pooled instances](query-execution.md)
 - [Statements whose time grew faster than their input](superlinear-statements.md)

@@ -32,6 +32,11 @@ type Rows interface {
 	// before the client sees an outcome that depends on the database and that Commit does not follow: rows, a command
 	// tag, or an execution error, since the locking reads of a transaction that is not Interactive are provisional.
 	Check(ctx context.Context) error
+	// GetSnapshot returns the version at which the reads so far hold, or zero before the first.
+	GetSnapshot() Version
+	// KeepSnapshot makes the running statement read at snapshot, a result of GetSnapshot, and ends the read locks. It does nothing
+	// if the transaction has done more than read, or has advanced its snapshot since.
+	KeepSnapshot(snapshot Version)
 	// Savepoint returns a position in the write buffer: after every write so far and before every later one.
 	Savepoint() Savepoint
 	// RollbackTo discards the writes, conditions, dropped spans and schema change made after savepoint.

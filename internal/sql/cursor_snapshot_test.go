@@ -30,6 +30,85 @@ func TestBlockLocksTheRowsOfItsCursor(t *testing.T) {
 	})
 }
 
+// cursorOpeners open the cursor "items" on a query within a block.
+var cursorOpeners = map[string]func(t *testing.T, session *sqltest.Connection, query string){
+	"DECLARE": func(_ *testing.T, session *sqltest.Connection, query string) {
+		session.Run("DECLARE items CURSOR FOR " + query)
+	},
+	"OPEN": func(_ *testing.T, session *sqltest.Connection, query string) {
+		session.Run("DO $do$ DECLARE items refcursor := 'items'; BEGIN OPEN items FOR " + query + "; END $do$")
+	},
+	"Bind": func(t *testing.T, session *sqltest.Connection, query string) {
+		bindNamedPortal(t, session, "items", query)
+	},
+}
+
+// The result with notes exceeds what a cursor reads at its start.
+func TestCursorOmitsLaterCommits(t *testing.T) {
+	for name, open := range cursorOpeners {
+		for _, columns := range []string{"a.price", "a.price, a.notes, now()"} {
+			for _, from := range []string{"item a", "item a JOIN item b ON b.id = a.id AND b.price = 1"} {
+				t.Run(name+" "+columns+" from "+from, func(t *testing.T) {
+					forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
+						reader.Run("BEGIN")
+						open(t, reader, "SELECT "+columns+" FROM "+from+" ORDER BY a.id")
+						if from != "item a" && columns != "a.price" {
+							reader.Run("MOVE 4500 items")
+						}
+						writer.Run("INSERT INTO item VALUES (5001, 1); UPDATE item SET price = 2 WHERE id = 5000; DELETE FROM item WHERE id = 4999")
+						results, err := reader.Exec(t.Context(), "FETCH ALL items").ReadAll()
+						require.NoError(t, err)
+						require.Zero(t, len(results[0].Rows)%500)
+						require.Equal(t, "1", string(results[0].Rows[len(results[0].Rows)-2][0]))
+						require.Equal(t, "1", string(results[0].Rows[len(results[0].Rows)-1][0]))
+						reader.Run("COMMIT")
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestWritingBlockLocksTheUnfetchedRowsOfItsCursor(t *testing.T) {
+	for name, open := range cursorOpeners {
+		t.Run(name, func(t *testing.T) {
+			forEachLayout(t, cursorSchema, func(t *testing.T, job, writer *sqltest.Connection) {
+				job.Run("BEGIN; UPDATE other SET id = 2")
+				open(t, job, "SELECT id FROM item WHERE id > 4990")
+				writer.Run("SET lock_timeout = 20; UPDATE item SET price = 2 WHERE id = 1")
+				require.Equal(t, "55P03", writer.TryRun("INSERT INTO item VALUES (5001)"))
+				job.Run("COMMIT")
+			})
+		})
+	}
+}
+
+func TestBlockWritesAfterALargeCursorOnlyIfItsRowsHold(t *testing.T) {
+	forEachLayout(t, cursorSchema, func(t *testing.T, job, writer *sqltest.Connection) {
+		for _, step := range []struct{ change, expectedCode string }{{"UPDATE other SET id = 3", ""}, {"UPDATE item SET price = 2 WHERE id = 5000", "40001"}} {
+			job.Run("BEGIN; DECLARE items CURSOR FOR TABLE item")
+			job.Run("MOVE 4500 items")
+			writer.Run(step.change)
+			job.Run("MOVE ALL items")
+			require.Equal(t, step.expectedCode, job.TryRun("INSERT INTO other VALUES (4); COMMIT"), step.change)
+			job.Run("ROLLBACK")
+		}
+	})
+}
+
+func TestCursorLeavesTheErrorOfARowToItsFetch(t *testing.T) {
+	forEachLayout(t, cursorSchema, func(t *testing.T, session, _ *sqltest.Connection) {
+		for name, open := range cursorOpeners {
+			session.Run("BEGIN")
+			open(t, session, "SELECT 6 / (3 - id) FROM item ORDER BY id")
+			require.Equal(t, "3", session.Run("FETCH items"), name)
+			require.Equal(t, "6", session.Run("FETCH items"), name)
+			require.Equal(t, "22012", session.TryRun("FETCH items"), name)
+			session.Run("ROLLBACK")
+		}
+	})
+}
+
 func TestQueryBesideCursorSeesLatestCommits(t *testing.T) {
 	forEachLayout(t, cursorSchema, func(t *testing.T, reader, writer *sqltest.Connection) {
 		reader.Run("BEGIN; DECLARE items CURSOR FOR SELECT * FROM item; FETCH 1 FROM items")
@@ -39,7 +118,8 @@ func TestQueryBesideCursorSeesLatestCommits(t *testing.T) {
 	})
 }
 
-// A read at DECLARE can take an update lock, on which blocks with generated cursor names would exclude each other.
+// The DECLARE of a volatile query reads no row. Its read of an unused key can take an update lock, on which blocks with generated
+// cursor names would exclude each other.
 func TestDeclarationsOfTwoBlocksLockNoCommonKey(t *testing.T) {
 	cluster := storagetest.NewCluster(t)
 	name := sqltest.StartNodeWithOptions(t, cluster, sql.Options{}, pgwire.Options{}).CreateDatabase("shop")
@@ -51,7 +131,7 @@ func TestDeclarationsOfTwoBlocksLockNoCommonKey(t *testing.T) {
 	for index := range 2 {
 		block := sqltest.Connect(t, name)
 		block.Run("BEGIN")
-		block.Run(fmt.Sprintf("DECLARE items_%d CURSOR FOR SELECT id FROM item", index))
+		block.Run(fmt.Sprintf("DECLARE items_%d CURSOR FOR SELECT id, random() FROM item", index))
 		locks, err := database.ListLocks(t.Context())
 		require.NoError(t, err)
 		hasExclusiveLock := false
@@ -120,9 +200,13 @@ func TestCursorsBesideTransfersAreSerializable(t *testing.T) {
 
 // bindPortal binds query to the portal "bound" within a block, and sends Sync.
 func bindPortal(t *testing.T, connection *sqltest.Connection, query string) {
+	bindNamedPortal(t, connection, "bound", query)
+}
+
+func bindNamedPortal(t *testing.T, connection *sqltest.Connection, name, query string) {
 	frontend := connection.Frontend()
 	frontend.Send(&pgproto3.Parse{Query: query})
-	frontend.Send(&pgproto3.Bind{DestinationPortal: "bound"})
+	frontend.Send(&pgproto3.Bind{DestinationPortal: name})
 	frontend.Send(&pgproto3.Sync{})
 	require.NoError(t, frontend.Flush())
 	for _, expected := range []pgproto3.BackendMessage{&pgproto3.ParseComplete{}, &pgproto3.BindComplete{}, &pgproto3.ReadyForQuery{TxStatus: 'T'}} {
@@ -149,18 +233,17 @@ func TestBoundPortalFixesTheSnapshotOfAReadOnlyBlock(t *testing.T) {
 	require.Equal(t, "0", reader.Run("SELECT count(*) FROM archive"))
 }
 
-func TestCursorOverSQLFunctionRefusesReplacedRows(t *testing.T) {
+func TestCursorOverSQLFunctionKeepsItsCatalog(t *testing.T) {
 	const schema = `CREATE FUNCTION list_ids() RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT id FROM live';
 		CREATE FUNCTION list_nested_ids() RETURNS SETOF int LANGUAGE sql STABLE AS 'SELECT * FROM list_ids()'`
 	app, _ := startMigration(t, schema)
-	for change, expected := range map[string]string{
-		"TRUNCATE live": "55006", "ALTER TABLE live RENAME TO old; CREATE TABLE live (id int)": "55006",
-		"ALTER TABLE live RENAME id TO old_id; ALTER TABLE live RENAME n TO id": "55006", "CREATE TABLE unrelated ()": "5050",
-		"ALTER TABLE live ADD note text": "5050",
+	for _, change := range []string{
+		"TRUNCATE live", "ALTER TABLE live RENAME TO old; CREATE TABLE live (id int)",
+		"ALTER TABLE live RENAME id TO old_id; ALTER TABLE live RENAME n TO id", "CREATE TABLE unrelated ()", "ALTER TABLE live ADD note text",
 	} {
 		for _, function := range []string{"list_ids", "list_nested_ids"} {
 			app.Run("BEGIN; DECLARE total CURSOR FOR SELECT sum(id) FROM " + function + "() id; " + change)
-			require.Equal(t, expected, queryValueOrCode(t, app, "FETCH total"), "%s, %s", function, change)
+			require.Equal(t, "5050", queryValueOrCode(t, app, "FETCH total"), "%s, %s", function, change)
 			app.Run("ROLLBACK")
 		}
 	}

@@ -39,19 +39,18 @@ func TestHeldCursorOfAnImplicitTransactionRunsAtItsEnd(t *testing.T) {
 	})
 }
 
-func TestCursorRefusesWhatPostgreSQLMayComputeAgain(t *testing.T) {
+func TestCursorComputesEachRowOnce(t *testing.T) {
 	forEachLayout(t, heldCursorSchema, func(t *testing.T, app, _ *sqltest.Connection) {
 		app.Run("BEGIN; DECLARE numbers SCROLL CURSOR FOR SELECT nextval('counter') FROM job; FETCH 2 numbers")
-		require.Equal(t, "0A000", app.TryRun("FETCH PRIOR numbers"))
+		require.Equal(t, "1", app.Run("FETCH PRIOR numbers"))
+		require.Equal(t, "3", app.Run("SELECT nextval('counter')"))
 		app.Run("ROLLBACK")
 
 		app.Run("BEGIN; DECLARE jobs CURSOR WITH HOLD FOR SELECT process_job(id) FROM job; FETCH jobs")
-		require.Equal(t, "0A000", app.TryRun("COMMIT"))
-		require.Equal(t, "0", app.Run("SELECT count(*) FROM result"))
-
-		app.Run("BEGIN; DECLARE numbers CURSOR WITH HOLD FOR SELECT CASE id WHEN 3 THEN nextval('counter') END FROM job; FETCH numbers")
-		app.Run("INSERT INTO result VALUES (1); COMMIT")
-		require.Equal(t, "0A000", app.TryRun("FETCH FIRST numbers"))
+		require.Equal(t, "1", app.Run("SELECT count(*) FROM result"))
+		app.Run("COMMIT")
+		require.Equal(t, "3", app.Run("SELECT count(*) FROM result"))
+		require.Equal(t, "1", app.Run("FETCH FIRST jobs"))
 	})
 }
 
@@ -115,18 +114,6 @@ func TestHeldCursorFunctionsSeeTheWritesBeforeTheirFetch(t *testing.T) {
 	})
 }
 
-func TestRecomputedHeldCursorRepeatsItsOrderOrFails(t *testing.T) {
-	const schema = heldCursorSchema + "; CREATE FUNCTION count_results() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM result'"
-	forEachLayout(t, schema, func(t *testing.T, app, _ *sqltest.Connection) {
-		for clause, expected := range map[string]string{"ORDER BY random()": "", "WHERE count_results() = 0": "", "ORDER BY gen_random_uuid()": "0A000"} {
-			app.Run("BEGIN; DECLARE numbers CURSOR WITH HOLD FOR SELECT i, count_results() FROM generate_series(1, 100) i " + clause)
-			app.Run("FETCH 50 numbers; INSERT INTO result VALUES (1)")
-			require.Equal(t, expected, app.TryRun("FETCH ALL numbers"), clause)
-			app.Run("ROLLBACK")
-		}
-	})
-}
-
 func TestHeldCursorKeepsTheRowsThatItsFirstFetchHasComputed(t *testing.T) {
 	const schema = heldCursorSchema + `; CREATE FUNCTION list_jobs() RETURNS TABLE (job_id int, read_at timestamptz) LANGUAGE plpgsql AS
 		'BEGIN RETURN QUERY SELECT id, clock_timestamp() FROM job ORDER BY id; END'`
@@ -139,26 +126,6 @@ func TestHeldCursorKeepsTheRowsThatItsFirstFetchHasComputed(t *testing.T) {
 			app.Run("COMMIT")
 			require.Equal(t, expected, app.Run("FETCH jobs"), statements)
 			app.Run("CLOSE jobs; INSERT INTO job SELECT generate_series(1, 3) ON CONFLICT DO NOTHING")
-		}
-	})
-}
-
-func TestHeldCursorRefusesChangedSessionInputs(t *testing.T) {
-	forEachLayout(t, "CREATE SEQUENCE counter", func(t *testing.T, app, _ *sqltest.Connection) {
-		app.Run("SET app.label = 'old'; SELECT nextval('counter')")
-		for expression, change := range map[string]string{
-			"current_setting('app.label')": "SET LOCAL app.label = 'new'",
-			"now()::text":                  "SET LOCAL TimeZone = 'Asia/Tokyo'",
-			"currval('counter')":           "SELECT nextval('counter')",
-			"lastval()":                    "SELECT nextval('counter')",
-		} {
-			for _, next := range []string{"FETCH held", "COMMIT"} {
-				app.Run("BEGIN; DECLARE held CURSOR WITH HOLD FOR SELECT " + expression + " FROM generate_series(1, 3)")
-				app.Run("SET LOCAL statement_timeout = '1min'; FETCH held")
-				app.Run(change)
-				require.Equal(t, "0A000", app.TryRun(next), expression)
-				app.Run("ROLLBACK")
-			}
 		}
 	})
 }

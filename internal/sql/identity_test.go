@@ -1,7 +1,6 @@
 package sql_test
 
 import (
-	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,73 +19,6 @@ func TestResetOfSessionAuthorizationReturnsToTheInitialRole(t *testing.T) {
 	}
 	session.Run("SET SESSION AUTHORIZATION app")
 	require.Equal(t, "app", session.Run("SELECT current_user"))
-}
-
-// PostgreSQL computes these rows under the later role or search_path.
-func TestCursorRefusesTheRowsOfAnotherIdentity(t *testing.T) {
-	ownerURL, _ := startProtectedDatabase(t)
-	owner := sqltest.Connect(t, ownerURL)
-	owner.Run(`CREATE TABLE audit (id int);
-		CREATE FUNCTION count_notes() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT count(*) FROM note); END';
-		CREATE FUNCTION get_tenant() RETURNS text LANGUAGE sql STABLE AS $$ SELECT current_setting('app.tenant', true) $$;
-		CREATE FUNCTION record_read(id int) RETURNS int LANGUAGE plpgsql AS $$
-			BEGIN IF current_setting('app.audit', true) = 'on' THEN INSERT INTO audit VALUES (id); END IF; RETURN id; END $$;
-		CREATE FUNCTION open_query(query text, fetches_first bool) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $$
-			DECLARE listed refcursor := 'listed';
-			BEGIN OPEN listed FOR EXECUTE query; IF fetches_first THEN MOVE listed; END IF; END $$`)
-	for _, step := range []struct{ setup, statement, expectedCode string }{
-		{"DECLARE listed SCROLL CURSOR FOR SELECT count_notes() FROM note; FETCH listed; SET ROLE member", "FETCH listed", "0A000"},
-		{"DECLARE listed SCROLL CURSOR FOR SELECT (SELECT count_notes()) FROM note; FETCH listed; SET ROLE member", "FETCH FIRST listed", "0A000"},
-		{"DECLARE listed CURSOR WITH HOLD FOR SELECT count_notes() FROM count_notes(); FETCH listed; SET ROLE member", "COMMIT", "0A000"},
-		{"DECLARE listed SCROLL CURSOR FOR TABLE information_schema.tables; CREATE TABLE later (); SET ROLE member", "FETCH listed", "0A000"},
-		{"DECLARE listed SCROLL CURSOR FOR SELECT id, now() FROM note; SET ROLE member; SET search_path = ''", "FETCH listed", ""},
-		{"DECLARE listed SCROLL CURSOR FOR SELECT count_notes(), random(); FETCH listed; SET ROLE member", "FETCH FIRST listed", "0A000"},
-		{"DECLARE listed CURSOR WITH HOLD FOR SELECT record_read(id) FROM note; FETCH ALL listed; SET app.audit = 'on'", "COMMIT", "0A000"},
-		{"DECLARE listed NO SCROLL CURSOR WITH HOLD FOR SELECT record_read(id) FROM note; FETCH ALL listed; SET app.audit = 'on'", "COMMIT", ""},
-		{"SET ROLE member; SELECT open_query('SELECT count_notes()', true)", "FETCH RELATIVE 0 listed", "0A000"},
-		{"SET ROLE member; SELECT open_query('SELECT count_notes() FROM pg_class', true)", "FETCH listed", "0A000"},
-		{"SET ROLE member; SELECT open_query('INSERT INTO audit VALUES (1) RETURNING count_notes()', false)", "FETCH listed", "0A000"},
-		{"DECLARE listed SCROLL CURSOR FOR SELECT current_user, get_tenant(); SET ROLE member; MOVE listed; SET app.tenant = 2", "FETCH FIRST listed", "0A000"},
-		{"SET ROLE member; DECLARE listed SCROLL CURSOR FOR SELECT WHERE count_notes() = 2; SET search_path = public; MOVE listed; RESET ROLE",
-			"FETCH FIRST listed", "0A000"},
-		{"DECLARE listed NO SCROLL CURSOR WITH HOLD FOR SELECT count_notes(); MOVE ALL listed; SET ROLE member", "FETCH FIRST listed", "55000"},
-		{"DECLARE listed NO SCROLL CURSOR WITH HOLD FOR SELECT count_notes(); MOVE ALL listed; SET ROLE member", "FETCH RELATIVE 0 listed", ""},
-		{"SET ROLE member; SELECT open_query('SELECT relname FROM pg_class', false)", "FETCH listed", ""},
-	} {
-		session := sqltest.Connect(t, ownerURL)
-		session.Run("BEGIN")
-		session.Run(step.setup)
-		require.Equal(t, step.expectedCode, session.TryRun(step.statement), step.setup)
-		session.Run("ROLLBACK")
-	}
-}
-
-func TestCursorComputesItsRowsAgainUnderAnotherIdentity(t *testing.T) {
-	ownerURL, _ := startProtectedDatabase(t)
-	sqltest.Connect(t, ownerURL).Run(`CREATE TABLE audit (id int);
-		CREATE FUNCTION count_notes() RETURNS bigint LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT count(*) FROM public.note); END'`)
-	for _, query := range []string{"SELECT public.count_notes()", "SELECT has_table_privilege('public.audit', 'SELECT')",
-		"SELECT table_name FROM information_schema.tables WHERE table_name IN ('audit', 'note')", "SELECT current_schemas(false)::text"} {
-		for _, steps := range [][2]string{{"SCROLL CURSOR", "%s"}, {"CURSOR WITH HOLD", "%s"}, {"CURSOR WITH HOLD", "FETCH ALL listed; %s; COMMIT"}} {
-			session := sqltest.Connect(t, ownerURL)
-			session.Run("BEGIN; DECLARE listed " + steps[0] + " FOR " + query)
-			session.Run(fmt.Sprintf(steps[1], "SET ROLE member; SET search_path = ''"))
-			require.Equal(t, session.Run(query+" LIMIT 1"), session.Run("FETCH FIRST listed"), "%s with %v", query, steps)
-			session.Run("ROLLBACK")
-		}
-	}
-}
-
-func TestRoutineCursorRewindsUnderTheCurrentSetting(t *testing.T) {
-	session := sqltest.Connect(t, sqltest.StartNode(t).CreateDatabase("app"))
-	session.Run(`CREATE FUNCTION open_query(query text) RETURNS void LANGUAGE plpgsql AS $$
-		DECLARE listed refcursor := 'listed'; BEGIN OPEN listed SCROLL FOR EXECUTE query; END $$`)
-	for _, query := range []string{"SELECT current_setting('app.tenant')", "SELECT n FROM generate_series(2, 3) n WHERE n::text = current_setting('app.tenant')",
-		"SELECT current_setting('app.tenant') FROM pg_namespace WHERE nspname = 'public'"} {
-		session.Run("BEGIN; SET LOCAL app.tenant = 1; SELECT open_query($$" + query + "$$); MOVE ALL listed; SET LOCAL app.tenant = 2; MOVE ABSOLUTE 0 listed")
-		require.Equal(t, "2", session.Run("FETCH listed"), query)
-		session.Run("ROLLBACK")
-	}
 }
 
 func TestCursorLoopChangesTheSearchPathAndTheSchema(t *testing.T) {

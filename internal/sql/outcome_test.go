@@ -185,8 +185,8 @@ func TestCursorThatFailsToOpenReleasesItsRows(t *testing.T) {
 	for _, text := range []string{
 		"DECLARE c CURSOR WITH HOLD FOR " + query,
 		"DO $$ DECLARE c CURSOR FOR " + query + "; BEGIN OPEN c; MOVE ALL IN c; END $$",
-		// OPEN computes the rows of a stable query only if that reads a system relation.
-		"DO $$ DECLARE c CURSOR FOR " + query + " WHERE EXISTS (TABLE pg_am); BEGIN OPEN c; END $$",
+		// OPEN computes all rows only for a write.
+		"DO $$ DECLARE c refcursor; BEGIN CREATE TABLE copy (body text); OPEN c FOR INSERT INTO copy " + query + " RETURNING *; END $$",
 	} {
 		require.Equal(t, "53200", app.TryRun(text))
 		require.Less(t, getMetric(t, registry, "memory_bytes"), float64(4<<20), text)

@@ -27,12 +27,13 @@ Tests: `TestSyncStartsABoundPortal` and test/bugs/clients/bound_portal_sees_late
 **Fix for a description.** It needed the latest schema, and so a replay. That of a query or a utility statement now chooses its schema as a query does. Under an older one it fixes no parameter types, as in a `READ ONLY` block.
 Tests: `TestDescriptionKeepsTheSchemaOfItsBlock` and test/bugs/history/description_gets_40001_after_ddl.
 
+**Fix of the rows.** A cursor [reads and locks its first 4 MiB](../started-queries.md) when it opens, and a block that has only read keeps that snapshot for the rest.
+Tests: `TestCursorOmitsLaterCommits`, `TestWritingBlockLocksTheUnfetchedRowsOfItsCursor`, `TestBlockWritesAfterALargeCursorOnlyIfItsRowsHold`,
+test/bugs/clients/cursor_returns_rows_committed_after_it_opened and cursor_of_writing_block_sees_later_commits.
+
 ## Open
 
-Outside a `READ ONLY` block, a cursor follows the block's advancing snapshot. The result is serializable, but not PostgreSQL's. The expected failures
-test/bugs/clients/cursor_returns_rows_committed_after_it_opened and cursor_of_writing_block_sees_later_commits show it.
+The rest of a larger result follows the snapshot once the block writes or another query advances it, and so do all rows of a volatile or locking query (test/bugs/clients/volatile_cursor_sees_later_commits). The result is serializable, but not PostgreSQL's.
 
-A block's other queries and its commit use the latest version, so its cursor cannot return older rows. The block would have to fail after any change of an unread row, or to lock all of them when the cursor opens. For a join or an index scan, that means
-whole tables or computing the whole result. Neither has been implemented: the first fails batch jobs on a busy table, and the second stops that table's writers until the job ends.
-
-Reading the cursor at the version of `DECLARE` while the block has only read was considered too. Once an unread row has changed, the block could neither write nor see later commits, which is why 2df3b49e was undone.
+A block's other queries and its commit use the latest version, so its cursor cannot return older rows. The block would have to fail after any change of an unread row, or to lock all of them when the cursor opens.
+The first fails batch jobs on a busy table, and the second stops that table's writers until the job ends.

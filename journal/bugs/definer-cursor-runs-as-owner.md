@@ -1,5 +1,7 @@
 # A cursor ran its functions under an earlier role or `search_path`
 
+**Superseded.** [One rule](../started-queries.md) has replaced the mechanisms below, and their tests.
+
 **Found by** independent testers (models).
 
 **How it showed.** A `SECURITY DEFINER` function returned a cursor whose query called a function without that attribute. The latter returned rows that policies hide from the fetching role.

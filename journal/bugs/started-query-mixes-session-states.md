@@ -1,5 +1,7 @@
 # A started query mixed the session's earlier and later state
 
+**Superseded.** [One rule](../started-queries.md) has replaced the mechanisms below, and their tests.
+
 **Found by** an independent tester (a model) of the [fixes of cursors](definer-cursor-runs-as-owner.md).
 
 **How it showed.** The role or a setting changed between two rows of a cursor or a `FOR` loop.
@@ -55,7 +57,7 @@ An independent tester (a model) found eight regressions in the first version, fb
 | A locking query then had the check of a join. | A loop that set the time zone got `0A000`, and a cursor returned the previous tenant's rows before a shared one (sql/locking_loop_that_sets_time_zone_gives_0A000, roles/locking_cursor_returns_rows_of_previous_tenant). Its batches now start at one row, stay so after a change, and every pending row is tested. |
 | Any index on the first sort key then counted as an order. | It included hash indexes and the wrong position of nulls (sql/sorted_cursor_with_unusable_index_reevaluates_select_list), and missed expressions and groups (sql/cursor_in_expression_index_order_evaluates_all_rows). A sort evaluates early only if no index can have its order. |
 
-## Open
+## What stayed open until then
 
 The first two attempts leave sql/routine_cursor_keeps_state_of_open, the `pg_settings` scenario of cursor_ignores_implicit_setting_reads, and catalog_cursor_loop_refuses_role_and_ddl.
 sql/join_loop_that_sets_time_zone_gives_0A000 is a regression from `readAheadCheck`. That stays, because without it a join returns the previous tenant's rows.

@@ -3,7 +3,6 @@ package command
 import (
 	"cmp"
 	"fmt"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -52,16 +51,16 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 	}
 	switch {
 	case err != nil:
-		return err
 	case node.Options&(cursorScroll|cursorHold) == 0:
+		err = e.readAhead(cursor)
 	case cursor.Compiled.Volatility == builtins.Volatile && (e.Runner.IsBlock() || !declaration.IsLast):
-		if err := e.materializeVolatileCursor(cursor, node.Query); err != nil {
-			return err
-		}
+		// A row that is never fetched has no side effect.
+		cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount())
 	default:
-		if err := e.materializeRepeatableCursor(cursor, node.Query); err != nil {
-			return err
-		}
+		err = e.materializeCursor(cursor)
+	}
+	if err != nil {
+		return err
 	}
 	if err := e.Runner.TakeCursorSnapshot(); err != nil {
 		return err
@@ -72,86 +71,12 @@ func (e *Executor) declareCursor(declaration *portal.Portal, node *pg.DeclareCur
 	return e.Portals.AddPortal(node.Portalname, cursor)
 }
 
-// materializeRepeatableCursor is materializeBeforeFetch for a query that can be computed again under another role or search_path.
-func (e *Executor) materializeRepeatableCursor(cursor *portal.Portal, query *pg.Node) error {
-	readCount := e.environment.GetIdentityReadCount()
-	if err := e.materializeBeforeFetch(cursor); err != nil || !canComputeAgain(cursor.Compiled) ||
-		!cursor.Compiled.DependsOnIdentity(e.environment, readCount) {
-		return err
-	}
-	second := &portal.Portal{Binding: cursor.Binding, CanSuspend: true}
-	err := e.bindAndStartQuery(second, query, "SELECT")
-	if err != nil {
-		return err
-	}
-	cursor.KeepSpareSource(second.Cursor, e.environment)
-	return second.Cursor.FoldConstantCalls()
-}
-
-// canComputeAgain reports whether a second execution of statement has no side effect.
-func canComputeAgain(statement *exec.Statement) bool {
-	return statement.Volatility != builtins.Volatile && !statement.ModifiesData && !statement.LocksRows
-}
-
-// materializeVolatileCursor leaves the rows of a held cursor to FETCH and COMMIT only if they have side effects, because their
-// reads could fail the COMMIT.
-func (e *Executor) materializeVolatileCursor(cursor *portal.Portal, query *pg.Node) error {
-	if cursor.IsHoldable {
-		if hasRun, err := e.Runner.Cursors.RunWithoutEffects(func() error { return e.precomputeCursor(cursor, query) }); hasRun {
-			return err
-		}
-	}
-	cursor.MaterializeLazily(e.environment.Meter.GetMemoryAccount(), e.Runner.Cursors.GetEffectCount, e.environment)
-	return nil
-}
-
-// precomputeCursor is materializeBeforeFetch for a query whose volatile routines must see the later writes of its transaction.
-func (e *Executor) precomputeCursor(cursor *portal.Portal, query *pg.Node) error {
-	if !cursor.Compiled.CanWrite {
-		return e.materializeBeforeFetch(cursor)
-	}
-	reads, err := e.Runner.Cursors.WatchReads(func() error { return e.materializeBeforeFetch(cursor) }, cursor.HasStoredRows)
-	if reads == nil {
-		return err
-	}
-	second := &portal.Portal{Binding: cursor.Binding, CanSuspend: true}
-	if err := e.bindAndStartQuery(second, query, "SELECT"); err != nil {
-		return err
-	}
-	cursor.KeepRecomputation(second.Cursor, reads)
-	if cursor.IsNoScroll || !reads.IsUsedAfterFirstRow() {
+// readAhead keeps the commits after the start of p out of its rows, if p can be suspended and the snapshot would not do that.
+func (e *Executor) readAhead(p *portal.Portal) error {
+	if p.RoleGuard == nil || !e.Runner.AdvancesSnapshot() {
 		return nil
 	}
-	third := &portal.Portal{Binding: cursor.Binding, CanSuspend: true}
-	if err := e.bindAndStartQuery(third, query, "SELECT"); err != nil {
-		return err
-	}
-	cursor.KeepRewindCheck(third.Cursor, reads)
-	return nil
-}
-
-// materializeBeforeFetch is materializeCursor for rows that PostgreSQL computes at FETCH, under the session's state at that time.
-func (e *Executor) materializeBeforeFetch(cursor *portal.Portal) error {
-	watch := portal.NewSessionWatch(e.environment, cursor.Compiled)
-	err := watch.RecordReads(func() error { return e.materializeCursor(cursor) })
-	cursor.WatchSession(watch)
-	return err
-}
-
-// recordSettingRead adds a setting to Environment.SessionReads. Beyond the limits, any change of the settings counts.
-func (e *Executor) recordSettingRead(name string) {
-	const maxReadCount, maxNameSize = 16, 128
-	switch reads := e.environment.SessionReads; {
-	case reads == nil || reads[name] != nil:
-	case len(reads) >= maxReadCount || len(name) > maxNameSize:
-		reads[e] = func() any { return e.Runner.Session.GetSettings() }
-	default:
-		retainedName := strings.Clone(name)
-		reads[retainedName] = func() any {
-			value, isDefined := e.getSetting(retainedName)
-			return [2]any{value, isDefined}
-		}
-	}
+	return p.Cursor.ReadAhead()
 }
 
 // TakeBoundQueries returns the portals that must start before next runs, since a query sees its transaction as of Bind.
@@ -177,6 +102,9 @@ func (e *Executor) StartBoundQueries(bound []*portal.Portal) error {
 	for _, p := range bound {
 		p.CanSuspend = true
 		if err := e.startPortal(p); err != nil {
+			return err
+		}
+		if err := e.readAhead(p); err != nil {
 			return err
 		}
 		p.Result.Formats = p.Formats
@@ -268,44 +196,22 @@ func (e *Executor) closeCursor(name string) (string, error) {
 
 // The cursors that PL/pgSQL opens are portals of the session, so a function can return one to the client.
 
-func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error,
-	startAgain func() (*exec.Cursor, error)) (string, error) {
-	return h.addRoutineCursor(name, statement.Columns, portal.Execution{}, func(cursor *portal.Portal) error {
-		environment := h.environment
-		watch, readCount := portal.NewSessionWatch(environment, statement), environment.GetIdentityReadCount()
-		err := watch.RecordReads(func() error { return cursor.Materialize(environment.Meter.GetMemoryAccount(), fill) })
-		if err != nil || !statement.CallsSessionFunctions() && !statement.DependsOnIdentity(environment, readCount) {
-			return err
-		}
-		watch.LimitToRoutineInputs(canComputeAgain(statement))
-		cursor.WatchSession(watch)
-		return h.keepSpareSource(cursor, statement, startAgain)
+func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error) {
+	guard := exec.NewRoleGuard(h.environment, &statement.Binding)
+	return h.addRoutineCursor(name, statement.Columns, portal.Execution{RoleGuard: guard}, func(cursor *portal.Portal) error {
+		return guard.WatchRows(func() error { return cursor.Materialize(h.environment.Meter.GetMemoryAccount(), fill) })
 	})
 }
 
-// keepSpareSource lets cursor compute its rows again for the role that fetches, unless statement can have side effects.
-func (h *host) keepSpareSource(cursor *portal.Portal, statement *exec.Statement, startAgain func() (*exec.Cursor, error)) error {
-	if !canComputeAgain(statement) {
-		return nil
-	}
-	second, err := startAgain()
-	if err != nil {
-		return err
-	}
-	cursor.Compiled = statement
-	cursor.KeepSpareSource(second, h.environment)
-	return second.FoldConstantCalls()
-}
-
-func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool,
-	startAgain func() (*exec.Cursor, error)) (string, error) {
-	return h.addRoutineCursor(name, statement.Columns, portal.Execution{Compiled: statement, Cursor: rows}, func(cursor *portal.Portal) error {
-		if err := rows.FoldConstantCalls(); err != nil || !isBuffered {
+func (h *host) OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool) (string, error) {
+	return h.addRoutineCursor(name, statement.Columns, portal.Execution{Compiled: statement, Cursor: rows}, func(cursor *portal.Portal) (err error) {
+		if cursor.RoleGuard, err = rows.AllowSuspension(); err != nil || !isBuffered {
+			return err
+		} else if err := rows.ReadAhead(); err != nil {
 			return err
 		}
-		// With a constant effect count, a repeated fetch returns the buffered row.
-		cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount(), func() int { return 0 }, h.environment)
-		return h.keepSpareSource(cursor, statement, startAgain)
+		cursor.MaterializeLazily(h.environment.Meter.GetMemoryAccount())
+		return nil
 	})
 }
 

@@ -146,6 +146,8 @@ func (e *Executor) ExecutePortal(p *portal.Portal, options portal.Options) error
 	p.CanSuspend, p.IsLast = options.MaxRowCount > 0, options.IsLast
 	if err := e.startPortal(p); err != nil {
 		return err
+	} else if err := e.readAhead(p); err != nil {
+		return err
 	}
 	return e.executeWithStrategy(p, options, e.chooseWriteStrategy(p, options))
 }
@@ -368,6 +370,9 @@ func (e *Executor) startQuery(p *portal.Portal, command string, compiled *exec.S
 	if prepared := cmp.Or(p.Executed, p.Prepared); prepared != nil && err == nil {
 		p.Cursor.SetLiteralLocation(prepared.Location)
 		p.Cursor.SetLiteralTime(prepared.LiteralTime)
+	}
+	if p.CanSuspend && err == nil && !compiled.ModifiesData && compiled.Explain == nil {
+		p.RoleGuard, err = p.Cursor.AllowSuspension()
 	}
 	return err
 }

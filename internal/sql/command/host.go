@@ -2,6 +2,7 @@ package command
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -34,6 +35,22 @@ func (h *host) GetClientAddress() string { return h.connection.GetClientAddress(
 func (h *host) GetSetting(name string) (string, bool) {
 	(*Executor)(h).recordSettingRead(name)
 	return (*Executor)(h).getSetting(name)
+}
+
+// recordSettingRead adds a setting to Environment.SessionReads. Beyond the limits, any change of the settings counts.
+func (e *Executor) recordSettingRead(name string) {
+	const maxReadCount, maxNameSize = 16, 128
+	switch reads := e.environment.SessionReads; {
+	case reads == nil || reads[name] != nil:
+	case len(reads) >= maxReadCount || len(name) > maxNameSize:
+		reads[e] = func() any { return e.Runner.Session.GetSettings() }
+	default:
+		retainedName := strings.Clone(name)
+		reads[retainedName] = func() any {
+			value, isDefined := e.getSetting(retainedName)
+			return [2]any{value, isDefined}
+		}
+	}
 }
 
 func (h *host) ListSettingNames() []string { return settings.ListNames() }
@@ -76,7 +93,7 @@ func (h *host) GetStorageSize() (int64, error) {
 
 func (h *host) LoadPlan(key string, size int, build func(entry any) (any, error)) (any, error) {
 	h.Runner.RecordRoutineCall()
-	h.environment.RecordIdentityRead()
+	h.environment.RecordPathRead()
 	return h.Compiler.LoadRoutine(key, size, build)
 }
 

@@ -170,10 +170,10 @@ func (c *Compiler) GetPlan(source *Statement, node *pg.Node, declared Signature)
 	return c.getPlan(source, node, declared, false)
 }
 
-// GetCursorPlan is GetPlan for a query whose transaction can write, or change the role or a setting, between two of its rows.
+// GetCursorPlan is GetPlan for a query whose transaction can write between two of its rows.
 func (c *Compiler) GetCursorPlan(source *Statement, node *pg.Node, declared Signature) (*exec.Statement, error) {
 	compiled, err := c.GetPlan(source, node, declared)
-	if err != nil || !compiled.LocksRows && !compiled.CallsSessionFunctions() || compiled.ModifiesData {
+	if err != nil || !compiled.LocksRows || compiled.ModifiesData {
 		return compiled, err
 	}
 	return c.getPlan(source, node, declared, true)

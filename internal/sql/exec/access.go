@@ -68,6 +68,8 @@ type Identity interface {
 	GetSessionRole() catalog.OID
 	// GetSettings returns the run-time parameters in effect.
 	GetSettings() *settings.Values
+	// ReplaceSettings replaces the result of GetSettings, and leaves what the session keeps after the transaction unchanged.
+	ReplaceSettings(values *settings.Values)
 	// EnterRestrictedMode applies mode until restore is called, which also undoes every later change of the settings.
 	EnterRestrictedMode(mode *RestrictedMode) (restore func())
 	// IsRestricted reports whether a RestrictedMode applies.

@@ -75,7 +75,6 @@ func newParallelAggregation(o *aggregate) *parallelAggregation {
 		}
 	}
 	p.source.reader.takeRows = p.dispatchRows
-	p.source.reader.trackPosition(false)
 	return p
 }
 

@@ -71,7 +71,6 @@ func (w *aggregateWorker) buildInput(node plan.Node, indexes []*rowIndex) operat
 			inner: &sharedLookup{hashedInput{columns: lookup.Columns, probes: w.compileList(lookup.Probes), index: index}}}
 	}
 	w.source.scan = w.buildScan(node.(*plan.Scan))
-	w.source.reader.trackPosition(false)
 	return &w.source
 }
 

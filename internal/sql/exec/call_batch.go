@@ -138,13 +138,7 @@ func (o *scan) batchCalls(end int) (rowCount int, err error) {
 	var deferredRows [][]byte
 	for _, state := range o.reader.states[o.reader.current:end] {
 		for ; err == nil && state.GetRowCount() > 0 && len(deferredRows) < maxReadsPerRequest && len(batch.pending) < maxReadsPerRequest; rowCount++ {
-			var row []byte
-			if o.reader.position != nil {
-				_, row = state.TakeKeyedRow()
-			} else {
-				row = state.TakeRow()
-			}
-			deferredRows, err = o.speculateFilter(batch, row, deferredRows)
+			deferredRows, err = o.speculateFilter(batch, state.TakeRow(), deferredRows)
 		}
 	}
 	for round := 0; err == nil && len(deferredRows) > 0 && round < maxCallBatchRoundCount && batch.memory.size < maxCallBatchSize; round++ {

@@ -16,7 +16,7 @@ const maxUnusedMemoCount = 1024
 
 // callCounters tells a callMemo what a call has done. The counts only grow.
 type callCounters struct {
-	effectCount, readCount, identityReadCount uint64
+	effectCount, readCount, roleReadCount uint64
 	// deviationCount counts the events after which a call in a RestrictedMode can give another result than outside it.
 	deviationCount uint64
 	// undoneSettingsCount is the part of Environment.SettingsVersion that calls without an effect have added, by SET clauses.

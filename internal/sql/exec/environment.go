@@ -61,15 +61,13 @@ type Environment struct {
 	domains     domainCache
 	writeCounts writeCounts
 	calls       callCounters
-	// inliningCatalog is the startCatalog of the calling query during startInlinedCall, and otherwise nil.
-	inliningCatalog *catalog.Catalog
 	// caller is nil, or the innermost running execution that can call routines.
 	caller *execution
 	// callBatch is nil unless routines are being called speculatively.
 	callBatch *callBatch
 	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.
 	callerWrites *callerWrites
-	// SessionReads is nil unless the rows of a cursor are being computed to be stored.
+	// SessionReads is nil unless a result is being computed that a change of the session can outdate.
 	SessionReads SessionReads
 }
 

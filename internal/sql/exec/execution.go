@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"cmp"
 	"errors"
 	"time"
 
@@ -50,10 +49,8 @@ type execution struct {
 	startPath    catalog.SearchPath
 	// startCatalog is what the system relations show, whatever DDL runs before their scans open.
 	startCatalog *catalog.Catalog
-	// constantCalls take their results while isFolding is set. constantEvaluators caches the evaluators of constantFolder.
-	constantCalls      map[*plan.Expr]*constantCall
-	constantEvaluators map[*plan.Expr]evaluator
-	isFolding          bool
+	// suspension is nil unless Cursor.AllowSuspension has been called.
+	suspension *suspension
 	// inlinableFunctions caches isInlinable.
 	inlinableFunctions map[*catalog.Function]bool
 	// savepoint hides the statement's own writes from its reads.
@@ -99,7 +96,7 @@ func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	e.environment, e.context, e.meter = environment, &environment.Context, environment.Meter
 	e.literalLocation, e.literalTime = environment.Location, environment.TransactionTime
 	e.startRoleOID, e.startPath, e.literalPath = environment.Access.RoleOID, environment.SearchPath, environment.SearchPath
-	e.startCatalog = cmp.Or(environment.inliningCatalog, environment.Catalog)
+	e.startCatalog = environment.Catalog
 	if (len(binding.Tables) > 0 || binding.CallsUserFunctions) && environment.Txn != nil {
 		e.savepoint = environment.Txn.Savepoint()
 	}
@@ -131,7 +128,7 @@ func (e *execution) detach() {
 		closer()
 	}
 	e.release(e.reservedSize)
-	e.environment, e.context, e.meter, e.savepoint, e.startCatalog = nil, nil, nil, 0, nil
+	e.environment, e.context, e.meter, e.savepoint, e.startCatalog, e.suspension = nil, nil, nil, 0, nil, nil
 	e.startPath, e.literalPath, e.inlinableFunctions = catalog.SearchPath{}, catalog.SearchPath{}, nil
 }
 

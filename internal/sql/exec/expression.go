@@ -145,7 +145,7 @@ func (e *execution) chargeResult(expr *plan.Expr, evaluate evaluator) evaluator 
 func (e *execution) compileOperation(expr *plan.Expr) evaluator {
 	switch expr.Kind {
 	case plan.ExprCall, plan.ExprOperator:
-		return e.registerConstantCall(expr, e.chargeResult(expr, e.compileCall(expr)))
+		return e.chargeResult(expr, e.compileCall(expr))
 	case plan.ExprCast:
 		return e.chargeResult(expr, e.compileUnary(e.getCastFunc(expr), expr.Args[0], true))
 	case plan.ExprDomain:

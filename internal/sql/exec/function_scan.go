@@ -32,8 +32,6 @@ type tableFunction struct {
 	suspended    SuspendedCall
 	// isInlinableSite is set if the call's position and arguments allow PostgreSQL to inline it.
 	isInlinableSite bool
-	// isStreamed is set if PostgreSQL inlines the call, and the session can change between two of its rows.
-	isStreamed bool
 }
 
 func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
@@ -54,7 +52,6 @@ func (e *execution) buildFunctionScan(node *plan.FunctionScan) operator {
 			function.args = e.compileArguments(expr)
 			function.isInlinableSite = !definition.IsInSelectList && len(node.Functions) == 1 && node.Ordinality == 0 &&
 				!expr.IsVolatile() && !expr.ContainsKind(plan.ExprSubquery)
-			function.isStreamed = function.isInlinableSite && e.binding.IsSuspendable && canStreamRows(definition)
 			if !isUserFunction(expr.Call) {
 				width = len(expr.Call.Columns)
 			} else if definition.IsInSelectList && e.isObservedBy(expr.Call.Function) {
@@ -119,10 +116,12 @@ func (f *tableFunction) open() error {
 		if err := e.authorizeCall(call); err != nil {
 			return err
 		}
-		if f.isInlinableSite && (e.needsStartIdentity(call) || e.needsStartCatalog(call)) {
+		if f.isInlinableSite && e.needsStartIdentity(call) {
 			f.suspended, err = e.startInlinedCall(call, args)
 		} else {
-			f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, f.IsInSelectList || f.isStreamed)
+			// The result of a cursor need not fit in the query memory.
+			isStreamed := f.IsInSelectList || e.suspension != nil && f.isInlinableSite && e.isInlinable(call)
+			f.bufferedRows, f.suspended, err = e.environment.Routines.CallSetFunction(e.environment, call, args, isStreamed)
 		}
 		if err != nil {
 			return err

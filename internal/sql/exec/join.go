@@ -100,7 +100,6 @@ type rowBatcher struct {
 	execution                            *execution
 	node                                 plan.Node
 	hasObservingCall, dependsOnCallOrder bool
-	readAheadCheck                       *readAheadCheck // May be nil.
 }
 
 // newRowBatcher returns a batcher of input. evaluated is input, or its consumer if that also evaluates expressions ahead.
@@ -109,7 +108,7 @@ func (e *execution) newRowBatcher(input, evaluated plan.Node, columns []plan.Col
 	built := e.build(input)
 	return rowBatcher{input: built, columns: columns, rows: e.newTransientRowBuffer(len(columns)), execution: e, node: evaluated,
 		hasObservingCall:   e.observingCallCount > previousCallCount || e.firesSettingTriggers(input),
-		dependsOnCallOrder: e.binding.DependsOnCallOrder(evaluated), readAheadCheck: e.newReadAheadCheck(built)}
+		dependsOnCallOrder: e.binding.DependsOnCallOrder(evaluated)}
 }
 
 // firesSettingTriggers reports whether node is a write whose triggers can change a stable value of its RETURNING list.
@@ -220,9 +219,6 @@ func (o *lookupJoin) fillBatch() (bool, error) {
 }
 
 func (o *lookupJoin) next() (bool, error) {
-	if err := o.outer.checkPendingRows(); err != nil {
-		return false, err
-	}
 	for {
 		for !o.isActive {
 			if o.outer.replay() {

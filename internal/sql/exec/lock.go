@@ -1,8 +1,6 @@
 package exec
 
 import (
-	"bytes"
-
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/fields"
 	"github.com/baltra/baltradb/internal/sql/plan"
@@ -26,11 +24,6 @@ type lockRows struct {
 	// to later rows of the input, which PostgreSQL computes after it has locked this one.
 	wasWritten []bool
 	filledAt   kv.Savepoint
-	// Under a readAheadCheck, passedRows are the stored rows of the batch. Batches start at one row and double up to readAheadLimit,
-	// but have one row once the role or a setting has changed.
-	passedRows        [][]byte
-	readAheadLimit    int
-	hasSessionChanged bool
 }
 
 func (e *execution) buildLockRows(node *plan.LockRows) operator {
@@ -44,12 +37,12 @@ func (e *execution) buildLockRows(node *plan.LockRows) operator {
 	if node.ProtectedFieldIDs != nil {
 		o.keyPredicate = fields.MakePredicate(fields.AppendProgram(nil, nil, fields.Projection{FieldIDs: node.ProtectedFieldIDs}), true)
 	}
-	e.addCloser(func() { o.reads, o.results, o.passedRows, e.candidatesSeenAt = resetSlice(o.reads), nil, nil, 0 })
+	e.addCloser(func() { o.reads, o.results, e.candidatesSeenAt = resetSlice(o.reads), nil, 0 })
 	return o
 }
 
 func (o *lockRows) open(rowGoal int) error {
-	o.remainingGoal, o.readAheadLimit, o.hasSessionChanged = rowGoal, 0, false
+	o.remainingGoal = rowGoal
 	return o.input.open(rowGoal)
 }
 
@@ -57,21 +50,8 @@ func (o *lockRows) lockBatch() (hasRows bool, err error) {
 	if o.remainingGoal > 0 {
 		o.input.nextRowCount = min(o.remainingGoal, maxBatchRowCount)
 	}
-	check := o.input.readAheadCheck
-	if check != nil {
-		if o.readAheadLimit = min(2*o.readAheadLimit, maxBatchRowCount); o.readAheadLimit == 0 || o.hasSessionChanged {
-			o.readAheadLimit = 1
-		}
-		o.input.nextRowCount = min(o.input.nextRowCount, o.readAheadLimit)
-	}
-	o.reads, o.wasWritten, o.passedRows = resetSlice(o.reads), o.wasWritten[:0], resetSlice(o.passedRows)
+	o.reads, o.wasWritten = resetSlice(o.reads), o.wasWritten[:0]
 	hasRows, err = o.input.fill(func() error {
-		if check != nil {
-			o.passedRows = append(o.passedRows, bytes.Clone(check.source.lastPassedRow))
-			if err := o.input.rows.memory.grow(len(check.source.lastPassedRow)); err != nil {
-				return err
-			}
-		}
 		if key := o.execution.registers[o.node.KeyColumn]; !key.IsNull() {
 			o.reads = append(o.reads, kv.Read{Start: key.GetBytes()})
 		}
@@ -94,12 +74,6 @@ func (o *lockRows) lockBatch() (hasRows bool, err error) {
 }
 
 func (o *lockRows) next() (bool, error) {
-	if check := o.input.readAheadCheck; check != nil && check.recordSession() && o.readAheadLimit > 0 {
-		o.hasSessionChanged = true
-		if err := check.checkRows(o.passedRows[o.input.position:]...); err != nil {
-			return false, err
-		}
-	}
 	for {
 		if !o.input.replay() {
 			if hasRows, err := o.lockBatch(); !hasRows {

@@ -1,7 +1,6 @@
 package exec
 
 import (
-	"cmp"
 	"math"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
@@ -89,7 +88,7 @@ type filter struct {
 
 func (e *execution) buildFilter(node *plan.Filter) operator {
 	if node.OneTime {
-		return &oneTimeFilter{input: e.build(node.Input), condition: e.compile(node.Condition), mustHold: node.MustHold}
+		return &oneTimeFilter{input: e.build(node.Input), condition: e.compile(node.Condition)}
 	}
 	o := &filter{e.build(node.Input), e, e.compile(node.Condition)}
 	if node.IsReordered {
@@ -144,11 +143,7 @@ type oneTimeFilter struct {
 	input     operator
 	condition evaluator
 	passes    bool
-	mustHold  bool
 }
-
-var errPlanConditionChanged = sqlstate.Unsupportedf("continuing a query after a change of the role or a setting that enables or disables one of its filters").
-	WithHint("Start the query after the change, or read all its rows before.")
 
 func (o *oneTimeFilter) open(rowGoal int) (err error) {
 	if o.passes, err = testCondition(o.condition); !o.passes {
@@ -160,11 +155,6 @@ func (o *oneTimeFilter) open(rowGoal int) (err error) {
 func (o *oneTimeFilter) next() (bool, error) {
 	if !o.passes {
 		return false, nil
-	}
-	if o.mustHold {
-		if holds, err := testCondition(o.condition); !holds {
-			return false, cmp.Or(err, error(errPlanConditionChanged))
-		}
 	}
 	return o.input.next()
 }

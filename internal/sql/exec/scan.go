@@ -27,9 +27,6 @@ type scan struct {
 	batchedReadSize int
 	// needsCallBatch is set once a routine in the filter has read for another row.
 	needsCallBatch bool
-	// lastPassedRow is the value of the last row that has passed filter, if keepsPassedRow is set.
-	keepsPassedRow bool
-	lastPassedRow  []byte
 	first          firstRead
 }
 
@@ -47,7 +44,6 @@ func (e *execution) buildScan(node *plan.Scan) *scan {
 			hintBuilder: e.newHintBuilder(node), prefetched: e.getPrefetchedResults(node),
 			memory: memoryCharge{execution: e}}}
 	o.prefetcher = e.newPrefetcher(node)
-	o.reader.trackPosition(e.binding.IsSuspendable)
 	if node.KeyColumn != 0 {
 		e.lockedTables = append(e.lockedTables, node.Table)
 	}
@@ -176,9 +172,6 @@ func (o *scan) lockMatchingRow() (bool, error) {
 // nextBefore yields the next row of the reads before end that passes the filter.
 func (o *scan) nextBefore(end int) (bool, error) {
 	e := o.execution
-	if o.reader.position != nil {
-		o.reader.discardOutdatedRows()
-	}
 	for {
 		if o.needsCallBatch {
 			var err error
@@ -205,8 +198,6 @@ func (o *scan) nextBefore(end int) (bool, error) {
 					e.environment.Txn.RejectRow(pair.GetRowKey())
 				}
 				continue
-			} else if o.keepsPassedRow {
-				o.lastPassedRow = pair.Value
 			}
 		}
 		if o.node.KeyColumn != 0 || o.node.ValueColumn != 0 {

@@ -35,9 +35,6 @@ func (e *execution) buildLookahead(node *plan.Lookahead) operator {
 }
 
 func (o *lookahead) next() (bool, error) {
-	if err := o.checkPendingRows(); err != nil {
-		return false, err
-	}
 	for !o.replay() {
 		o.batchNumber++
 		if hasRows, err := o.fill(func() error { return nil }); !hasRows {

@@ -47,7 +47,6 @@ type pairReader struct {
 	substitute  *tableSubstitute   // May be nil.
 	hintBuilder *hintBuilder       // May be nil.
 	prefetched  *prefetchedResults // May be nil.
-	position    *scanPosition      // May be nil.
 	// takeRows, if set, is offered the rows of each result. Those that it takes are not returned.
 	takeRows func(result kv.Result) (isTaken bool, err error)
 	// keyedTable is the result of findKeyedTable.
@@ -84,9 +83,6 @@ func (s *readState) isPending() bool { return !s.isComplete && s.GetRowCount() =
 func (r *pairReader) reset() {
 	r.reads, r.states, r.request = resetSlice(r.reads), resetSlice(r.states), resetSlice(r.request)
 	r.unpacked.Value, r.checkFetched = nil, nil
-	if r.position != nil {
-		r.position.reset()
-	}
 	if r.substitute != nil {
 		r.substitute.reset()
 	}
@@ -97,9 +93,6 @@ func (r *pairReader) reset() {
 func (r *pairReader) start(pairGoal int) {
 	r.states = append(r.states, make([]readState, len(r.reads))...)
 	r.current, r.batchSize, r.maxReadCount = 0, pairGoal, maxReadsPerRequest
-	if r.position != nil {
-		r.position.initialReads = append(r.position.initialReads, r.reads...)
-	}
 }
 
 // next returns the next pair of the reads before end, or nil. That of a packed row has only a value.
@@ -117,18 +110,12 @@ func (r *pairReader) next(end int) (*kv.Pair, error) {
 			} else if r.unpacked.Value != nil {
 				return &r.unpacked, nil
 			}
-		case r.position != nil && state.PackedCount > 0:
-			r.position.lastKey, r.unpacked.Value = state.TakeKeyedRow()
-			return &r.unpacked, nil
 		case state.PackedCount > 0:
 			r.unpacked.Value = state.TakeRow()
 			return &r.unpacked, nil
 		case len(state.Pairs) > 0:
 			pair := &state.Pairs[0]
 			state.Pairs = state.Pairs[1:]
-			if r.position != nil {
-				r.position.lastKey = pair.Key
-			}
 			return pair, nil
 		case state.isComplete:
 			r.skipTo(r.current + 1)

@@ -33,8 +33,6 @@ type selectionBuilder struct {
 	testsStableValues bool
 	// hasStableOperand is set if a test uses such a value.
 	hasStableOperand bool
-	// omitsStableTests is set once such a value has changed under a suspended scan, so that no further change discards its rows.
-	omitsStableTests bool
 	// settingsVersion and access are those of selection.
 	settingsVersion uint64
 	access          catalog.Access
@@ -73,7 +71,7 @@ func (e *execution) newKeyedSelectionBuilder(node *plan.Scan, hasIndexColumns bo
 // can serve later starts of the scan.
 func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index, isShared bool) *selectionBuilder {
 	b := &selectionBuilder{execution: e, node: node, selection: kv.Selection{RowSpan: keys.MakeIndexSpan(node.Table.Primary.ID)}}
-	b.testsStableValues = !e.binding.ChangesStableValues && (!isShared || !e.binding.CanChangeSettings && !e.binding.IsSuspendable)
+	b.testsStableValues = !e.binding.ChangesStableValues && (!isShared || !e.binding.CanChangeSettings)
 	if node.KeyLayout != nil {
 		b.projection.Layout, b.selection.RowSpan = *node.KeyLayout, keys.Span{}
 	}
@@ -83,7 +81,7 @@ func (e *execution) compileSelection(node *plan.Scan, index *catalog.Index, isSh
 			b.projection.FieldIDs = append(b.projection.FieldIDs, uint64(id))
 		}
 	}
-	e.addCloser(func() { b.isBuilt, b.omitsStableTests, b.bound = false, false, nil })
+	e.addCloser(func() { b.isBuilt, b.bound = false, nil })
 	return b
 }
 
@@ -110,7 +108,7 @@ func (b *selectionBuilder) setBound(key plan.SortKey, value types.Datum) {
 // isOutdated reports whether a setting or the current user has changed since selection was built from stable values.
 func (b *selectionBuilder) isOutdated() bool {
 	environment := b.execution.environment
-	return b.isBuilt && b.hasStableOperand && !b.omitsStableTests && (b.settingsVersion != environment.SettingsVersion || b.access != environment.Access)
+	return b.isBuilt && b.hasStableOperand && (b.settingsVersion != environment.SettingsVersion || b.access != environment.Access)
 }
 
 // getSelection returns the selection of the current execution, under the current user and settings.
@@ -249,9 +247,6 @@ func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fi
 	b.hasStableOperand = b.hasStableOperand || isStable
 	operand := b.execution.compileOperand(expr)
 	return func(tests []fields.Test) ([]fields.Test, bool) {
-		if isStable && b.omitsStableTests {
-			return tests, false
-		}
 		value, err := operand.get()
 		if err != nil || value.IsNull() {
 			return tests, false

@@ -50,6 +50,11 @@ func Compile(options plan.Options, node *pg.Node) (*Statement, error) {
 	return compiled, nil
 }
 
+// ReadsSystemRelation reports whether s reads a relation of pg_catalog or information_schema.
+func (s *Statement) ReadsSystemRelation() bool {
+	return slices.ContainsFunc(s.Tables, func(table *catalog.Table) bool { return table.Kind == catalog.KindSystem })
+}
+
 func isUserView(table *catalog.Table) bool {
 	return table.Kind == catalog.KindView && table.OID >= catalog.FirstUserOID
 }
@@ -61,12 +66,14 @@ func (s *Statement) Start(environment *Environment, parameters []types.Datum) (*
 		return nil, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", len(parameters)+1)
 	}
 	if s.AccessError != nil {
+		environment.calls.roleReadCount++
 		return nil, new(*s.AccessError)
 	}
 	if err := s.checkViewAccess(environment); err != nil {
 		return nil, err
-	} else if err := s.checkInlinedTables(environment.inliningCatalog); err != nil {
-		return nil, err
+	}
+	if len(s.Tables) > 0 {
+		environment.calls.roleReadCount++ // Its privileges and policies apply.
 	}
 	chosen, token, err := s.choosePlan(environment, parameters)
 	if err != nil {
@@ -162,6 +169,13 @@ func (c *Cursor) SetRowGoal(rowCount int) { c.rowGoal = rowCount }
 // Next returns the next row, which is valid until the next call, or nil after the last and with an error. A statement that
 // modifies data has done all its work when the first call returns. After an error, only Close may be called.
 func (c *Cursor) Next() ([]types.Datum, error) {
+	if c.suspension != nil {
+		return c.resume()
+	}
+	return c.computeRow()
+}
+
+func (c *Cursor) computeRow() ([]types.Datum, error) {
 	if triggers := c.environment.Triggers; triggers != nil && (c.statement.CallsUserFunctions || c.statement.ModifiesData) {
 		// STABLE functions and triggers see neither the statement's writes nor those of its VOLATILE functions.
 		defer triggers.SwapStableSavepoint(triggers.SwapStableSavepoint(c.savepoint))

@@ -220,8 +220,6 @@ type Filter struct {
 	Condition *Expr
 	// OneTime is set if Condition does not read Input, so that it is evaluated once, before Input starts.
 	OneTime bool
-	// MustHold is set if a OneTime Condition selects one of two plans, so that the query cannot continue once it is false.
-	MustHold bool
 	// RowNumber, if set, is that of a Project below. Consecutive rows with the same number share one evaluation of Condition.
 	RowNumber ColumnID
 	// IsReordered extends that to all rows with the same number, which a HashRightJoin has separated.

@@ -34,7 +34,7 @@ type Options struct {
 	HasOpaqueParameters bool
 	// IsValidation is set for a plan that never runs, and omits the errors that PostgreSQL reports only at an execution.
 	IsValidation bool
-	// IsCursor is set for a query whose transaction can write, or change the role or a setting, between two of its rows.
+	// IsCursor is set for a query whose transaction can write between two of its rows.
 	IsCursor bool
 	// LookupSystemFunctions, if set, returns further functions of pg_catalog with the given name.
 	LookupSystemFunctions func(name string) []*builtins.Function
@@ -124,8 +124,6 @@ type Binding struct {
 	// CanChangeSettings is ChangesStableValues, or a row trigger of TargetTables that may change a run-time parameter. It
 	// invalidates buffered results, but leaves the filter of a write to storage, where it narrows the locks.
 	CanChangeSettings bool
-	// IsSuspendable is Options.IsCursor for a query that modifies no data. The role and the settings can change between two of its rows.
-	IsSuspendable bool
 	// HasPolicies is set if row-level security applies to one of Tables.
 	HasPolicies bool
 	// CanWrite is set if Query.CanWrite is at any level.

@@ -25,7 +25,6 @@ func Compile(options plan.Options, node *pg.Node) (statement *plan.Statement, er
 	if err := options.Catalog.CheckOwnStorage(b.Tables); err != nil {
 		return nil, err
 	}
-	b.IsSuspendable = options.IsCursor && !b.ModifiesData
 	p := newPlanner(b)
 	for _, target := range bound.Query.Targets {
 		// A plain column is read from its own register, which spares a copy.

@@ -3,14 +3,10 @@ package planner
 import (
 	"cmp"
 	"slices"
-	"strings"
 
 	"github.com/baltra/baltradb/internal/sql/binder"
-	"github.com/baltra/baltradb/internal/sql/builtins"
-	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
-	"github.com/baltra/baltradb/internal/sql/types/collation"
 )
 
 const (
@@ -79,8 +75,6 @@ type queryPlanner struct {
 	plannedSetFunctions []*plan.Expr
 	// pendingTargets have not been evaluated yet.
 	pendingTargets []plan.Projection
-	// buffersLimitedRows is set if the rows that pass a LIMIT must be computed before the first is returned.
-	buffersLimitedRows bool
 }
 
 // planQuery returns a plan that writes the targets of query to outputs, over which r is expressed.
@@ -138,10 +132,6 @@ func (p *planner) planQuery(query *plan.Query, outputs []plan.ColumnID, r reques
 		q.projectTargets(func(target plan.Projection) bool { return target.Expr.IsVolatile() })
 	}
 	q.addLimit()
-	if q.buffersLimitedRows && len(q.projectTargets(isCheapAndStable)) > 0 {
-		// A sort by a constant keeps the order. The rows that the LIMIT discards need no evaluation.
-		q.node = &plan.Sort{Input: q.node, Keys: []plan.SortKey{{Expr: plan.NewConstant(types.NewBool(true), types.Bool)}}}
-	}
 	q.projectTargets(func(plan.Projection) bool { return true })
 	q.addFilters(remaining)
 	q.countStarts(query.StartCounter)
@@ -474,10 +464,6 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.node = &plan.Distinct{Input: q.node, Keys: q.NewColumnExprs(plan.ListProjectionColumns(projected))}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
-	if q.sortsBeforeFirstRow(order) && query.Limit == nil {
-		q.projectTargets(isCheapAndStable)
-	}
-	q.buffersLimitedRows = q.sortsBeforeFirstRow(order) && query.Limit != nil && !q.isSortedBy(order[:1])
 	q.addSort(order, resolve, q.hasBoundedSort())
 	if query.WithTies {
 		q.tieKeys = mapExprs(plan.ListSortExprs(query.OrderBy), resolve)
@@ -486,153 +472,6 @@ func (q *queryPlanner) addDistinctAndSort() {
 		q.node = &plan.Distinct{Input: q.node, Keys: mapExprs(query.DistinctOn, resolve)}
 		q.rowCount = scaleRowCount(q.rowCount, otherSelectivity)
 	}
-}
-
-// sortsBeforeFirstRow reports whether a query that can be suspended needs a sort by order in PostgreSQL too. That evaluates the targets
-// that are isCheapAndStable below it, so all rows have the role and the settings of the first. Where it may scan an index instead, it
-// evaluates nothing for a row that is never fetched.
-func (q *queryPlanner) sortsBeforeFirstRow(order []plan.SortKey) bool {
-	return q.IsSuspendable && !q.LocksRows && !q.isSortedBy(order) &&
-		(q.isUnindexedColumn(order[0]) ||
-			(q.isUnindexedExpr(order[0].Expr) || q.isUnindexedRelabeling(order[0].Expr)) && !slices.ContainsFunc(q.pendingTargets, isExpensiveAndStable))
-}
-
-// isUnindexedRelabeling reports whether key is a table's column with a wider integer type or another collation, and no index key has an
-// expression or a collation of its own for that column. PostgreSQL reads any other relabeling from an index of the column.
-func (q *queryPlanner) isUnindexedRelabeling(key *plan.Expr) (isUnindexed bool) {
-	operand := key.StripRelabeling()
-	isWidened := key.Type.Family == types.FamilyInt && operand.Type.Family == types.FamilyInt && key.Type.Length > operand.Type.Length
-	if operand.Kind != plan.ExprColumn || !isWidened && key.Kind != plan.ExprCollate {
-		return false
-	}
-	q.query.From.VisitLeaves(func(source *plan.Source) {
-		position := slices.Index(source.Columns, operand.Column)
-		if source.Table == nil || position < 0 || position >= len(source.Table.Columns) {
-			return
-		}
-		column := &source.Table.Columns[position]
-		if !isWidened && collation.Lookup(key.Name) == max(collation.Default, column.GetCollatedType().GetCollation()) {
-			return
-		}
-		isUnindexed = !slices.ContainsFunc(source.Table.Indexes, func(index *catalog.Index) bool {
-			return slices.ContainsFunc(index.Keys, func(indexKey catalog.IndexKey) bool {
-				return indexKey.ColumnID == column.ID && indexKey.Collation != "" ||
-					indexKey.Expression != "" && slices.Contains(catalog.ListColumnIDs(index.Dependencies, source.Table.OID), column.ID)
-			})
-		})
-	})
-	return isUnindexed
-}
-
-// isUnindexedExpr reports whether key is computed from an aggregate, a window function or columns of tables, and no index begins with an
-// expression that can read those columns.
-func (q *queryPlanner) isUnindexedExpr(key *plan.Expr) bool {
-	if key.Contains(isFoldable) || isCastWithinFamily(key) {
-		return false
-	}
-	if key.ContainsKind(plan.ExprAggregate) || key.ContainsKind(plan.ExprWindow) || key.IsVolatile() {
-		return true
-	}
-	columns := key.CollectColumns()
-	if key.StripRelabeling().IsRegister() || columns.IsEmpty() {
-		return false
-	}
-	q.query.From.VisitLeaves(func(source *plan.Source) {
-		if source.Table == nil {
-			return
-		}
-		for position, column := range source.Table.Columns {
-			if position < len(source.Columns) && columns.Contains(source.Columns[position]) && !hasExpressionIndex(source.Table, column.ID) {
-				columns = columns.Subtract(plan.NewColumnSet(source.Columns[position]))
-			}
-		}
-	})
-	return columns.IsEmpty()
-}
-
-// isFoldable reports whether PostgreSQL may simplify expr, and so turn a sort key that contains it into an indexed column, or into a
-// constant that leaves the order to the next key.
-func isFoldable(expr *plan.Expr) bool {
-	isConstant := func(arg *plan.Expr) bool {
-		return arg.GetVolatility() == builtins.Immutable && arg.CollectColumns().IsEmpty()
-	}
-	switch {
-	case expr.Kind == plan.ExprParameter:
-		return true
-	case expr.IsRegister():
-		return false
-	case expr.Kind == plan.ExprCase || expr.Kind == plan.ExprCoalesce:
-		return isConstant(expr.Args[0])
-	case expr.Call != nil:
-		if _, isUserFunction := expr.Call.Function.Definition.(*catalog.Function); isUserFunction {
-			return true
-		}
-	}
-	isNull := func(node *plan.Expr) bool { return node.Kind == plan.ExprConstant && node.Value.IsNull() }
-	return slices.ContainsFunc(expr.Args, func(arg *plan.Expr) bool {
-		return isConstant(arg) && (arg.Type.Family == types.FamilyBool || arg.Contains(isNull))
-	})
-}
-
-// isCastWithinFamily reports whether key only converts a column within its type family, which PostgreSQL may reduce to the column.
-func isCastWithinFamily(key *plan.Expr) bool {
-	operand := key
-	for operand.Kind == plan.ExprCast || operand.Kind == plan.ExprDomain || operand.Kind == plan.ExprCollate {
-		operand = operand.Args[0]
-	}
-	return operand.Kind == plan.ExprColumn && operand.Type.Family == key.Type.Family
-}
-
-// hasExpressionIndex reports whether an index of table begins with an expression and depends on the column with columnID.
-func hasExpressionIndex(table *catalog.Table, columnID catalog.ColumnID) bool {
-	return slices.ContainsFunc(table.Indexes, func(index *catalog.Index) bool {
-		return index.Method == catalog.MethodBTree && len(index.Keys) > 0 && index.Keys[0].Expression != "" &&
-			slices.Contains(catalog.ListColumnIDs(index.Dependencies, table.OID), columnID)
-	})
-}
-
-// isUnindexedColumn reports whether order is by a column of a table, and no index of that begins with this order.
-func (q *queryPlanner) isUnindexedColumn(order plan.SortKey) (isUnindexed bool) {
-	q.query.From.VisitLeaves(func(source *plan.Source) {
-		position := slices.Index(source.Columns, order.Expr.Column)
-		if !order.Expr.IsRegister() || source.Table == nil || position < 0 || position >= len(source.Table.Columns) {
-			return
-		}
-		isUnindexed = !slices.ContainsFunc(source.Table.ListStoredIndexes(), func(index *catalog.Index) bool {
-			if index.Method != catalog.MethodBTree || index.Predicate != "" || len(index.Keys) == 0 {
-				return false
-			}
-			key := index.Keys[0]
-			return key.ColumnID == source.Table.Columns[position].ID && key.OperatorClass == "" && (key.Descending == order.Descending) == (key.NullsFirst == order.NullsFirst)
-		})
-	})
-	return isUnindexed
-}
-
-// isCheapAndStable reports whether target can depend on the session, and calls only built-in and inlinable scalar functions.
-func isCheapAndStable(target plan.Projection) bool {
-	return target.Expr.GetVolatility() == builtins.Stable && !target.Expr.Contains(func(node *plan.Expr) bool {
-		if node.IsRegister() || node.Call == nil {
-			return node.Kind == plan.ExprSubquery || node.Kind == plan.ExprSetFunction
-		}
-		definition, isUserFunction := node.Call.Function.Definition.(*catalog.Function)
-		return node.Kind == plan.ExprSubquery || isUserFunction && !binder.IsInlinable(definition)
-	})
-}
-
-// isExpensiveAndStable reports whether target isCheapAndStable by its kinds of calls, but costs so much that PostgreSQL's cursor
-// evaluates it above the sort: it has more than 10 calls, or parses text for a search.
-func isExpensiveAndStable(target plan.Projection) bool {
-	const maxCallCount = 10
-	callCount := 0
-	return isCheapAndStable(target) && target.Expr.Contains(func(node *plan.Expr) bool {
-		if node.IsRegister() || node.Call == nil {
-			return false
-		}
-		callCount++
-		return callCount > maxCallCount || node.Name == "ts_headline" || node.Name == "@@" ||
-			strings.HasSuffix(node.Name, "to_tsvector") || strings.HasSuffix(node.Name, "to_tsquery")
-	})
 }
 
 // shareVolatileKeys evaluates each volatile sort key once, for the sort, WITH TIES, DISTINCT ON and the pending targets that

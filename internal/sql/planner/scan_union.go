@@ -99,11 +99,6 @@ func (p *planner) planOptionalFilter(source *plan.Source, filter *plan.Expr, res
 		filtered.node, filtered.isOrdered = &plan.Sort{Input: filtered.node, Keys: rest.order}, true
 	}
 	filtered.addOneTimeFilters([]*plan.Expr{newIsNotTrue(isDisabled)})
-	for _, node := range []plan.Node{result.node, filtered.node} {
-		if choice, isFilter := node.(*plan.Filter); isFilter && p.IsSuspendable && isDisabled.GetVolatility() != builtins.Immutable {
-			choice.MustHold = true
-		}
-	}
 	result.node = &plan.SetOperation{Operator: plan.Union, All: true, Inputs: [2]plan.Node{result.node, filtered.node}}
 	result.rowCount = max(result.rowCount, filtered.rowCount)
 	return result

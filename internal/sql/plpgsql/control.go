@@ -4,7 +4,6 @@ import (
 	"slices"
 	"strconv"
 
-	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/parser"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -211,12 +210,10 @@ func (p *bodyParser) parseForHeader() (name string, iterate iterator) {
 		if planned.ModifiesData {
 			f.runtime.writingLoopDepth++
 			defer func() { f.runtime.writingLoopDepth-- }()
-		}
-		if !planned.ModifiesData && (planned.Volatility == builtins.Volatile || f.canEndTransaction() || planned.CallsSessionFunctions() && f.prefetchesLoopRows()) {
-			err = f.visitBufferedRows(planned, parameters, visit)
-		} else {
 			// The body can assign to the variables that the query reads.
 			_, err = f.runQuery(planned, slices.Clone(parameters), visit)
+		} else {
+			err = f.visitBufferedRows(planned, parameters, visit)
 		}
 		if err != nil || hasRow {
 			return err

@@ -8,7 +8,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/baltra/baltradb/internal/sql/builtins"
-	"github.com/baltra/baltradb/internal/sql/exec"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
@@ -126,40 +125,25 @@ func (f *frame) openCursor(slot int, open rowSource) error {
 	return f.setVariable(slot, types.NewText(name))
 }
 
-// createCursor computes all rows of planned, so that the cursor can move backward and outlive a transaction, unless
-// the computation of a row that is never fetched could have a side effect, or a row could depend on the role or the settings
-// at its FETCH. A stable query of a system relation is also computed now, because it must not see later schema changes.
+// createCursor runs a write to its end. Any other cursor keeps the rows that it has passed, so that it can move backward and outlive
+// a transaction, unless they lock or, where the transaction cannot end, have side effects.
 func (f *frame) createCursor(name string, planned *query, parameters []types.Datum) (string, error) {
-	isVolatile := planned.Volatility == builtins.Volatile
-	readsSession := !isVolatile && (planned.CallsSessionFunctions() || planned.FormatsFloats()) && !planned.ReadsSystemRelation()
-	var copies []types.Datum
-	// start begins an execution that can outlive the routine's variables. The first one is charged for the copies that all share.
-	start := func() (*exec.Cursor, error) {
-		if copies != nil {
-			return f.startQuery(planned, copies)
-		}
-		copies = planned.copyParameters(parameters)
-		rows, err := f.startQuery(planned, copies)
-		if err != nil {
-			return nil, err
-		} else if err := rows.ChargeParameters(); err != nil {
-			rows.Close()
-			return nil, err
-		}
-		return rows, nil
+	if planned.ModifiesData {
+		return f.runtime.host.OpenCursor(name, planned.Statement, func(addRow func([]types.Datum) error) error {
+			_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
+			return err
+		})
 	}
-	if (isVolatile || readsSession) && !planned.ModifiesData {
-		rows, err := start()
-		if err != nil {
-			return "", err
-		}
-		isBuffered := !planned.LocksRows && (readsSession || f.canEndTransaction())
-		return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, isBuffered, start)
+	// The execution can outlive the routine's variables.
+	rows, err := f.startQuery(planned, planned.copyParameters(parameters))
+	if err != nil {
+		return "", err
+	} else if err := rows.ChargeParameters(); err != nil {
+		rows.Close()
+		return "", err
 	}
-	return f.runtime.host.OpenCursor(name, planned.Statement, func(addRow func([]types.Datum) error) error {
-		_, err := f.runQuery(planned, parameters, func(row []types.Datum) (bool, error) { return true, addRow(row) })
-		return err
-	}, start)
+	isBuffered := !planned.LocksRows && (planned.Volatility != builtins.Volatile || f.canEndTransaction())
+	return f.runtime.host.OpenStreamingCursor(name, planned.Statement, rows, isBuffered)
 }
 
 // copyParameters returns deep copies of the parameters that q uses, and NULL for the others.

@@ -11,7 +11,7 @@ import (
 )
 
 // Where the transaction cannot end, PostgreSQL reads the rows of a FOR loop in batches of these sizes. They decide which
-// writes of the body a volatile function or a locking clause sees, and which of its settings a stable function does.
+// writes of the body a volatile function or a locking clause sees.
 const firstLoopBatchSize, laterLoopBatchSize = 10, 50
 
 // maxStableBatchSize ends the batch of a query that is not volatile, so that a loop over large rows fits in the query memory.
@@ -86,6 +86,9 @@ func (f *frame) visitBufferedRows(planned *query, parameters []types.Datum, visi
 		buffer.closeCursor()
 		buffer.releaseRows()
 	}()
+	if _, err := cursor.AllowSuspension(); err != nil {
+		return err
+	}
 	for ; buffer.cursor != nil; batchSize = laterBatchSize {
 		buffer.releaseRows()
 		if err := buffer.readRows(batchSize, maxSize); err != nil {

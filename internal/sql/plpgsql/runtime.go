@@ -43,10 +43,10 @@ type Host interface {
 	// ReleaseSavepoint ends a subtransaction that has succeeded.
 	ReleaseSavepoint(savepoint any)
 	// OpenCursor creates a cursor of the session from the rows that fill adds, and returns its name, which it generates
-	// if name is empty. It may call startAgain for a second execution of statement.
-	OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error, startAgain func() (*exec.Cursor, error)) (string, error)
+	// if name is empty.
+	OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error)
 	// OpenStreamingCursor is OpenCursor for a cursor that takes over rows. It moves only forward unless isBuffered is set.
-	OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool, startAgain func() (*exec.Cursor, error)) (string, error)
+	OpenStreamingCursor(name string, statement *exec.Statement, rows *exec.Cursor, isBuffered bool) (string, error)
 	MoveCursor(request *pg.FetchStmt) (CursorPosition, error)
 	CloseCursor(name string) error
 	// GetSessionSetting returns a run-time parameter without the effects of SET LOCAL.

@@ -79,6 +79,8 @@ type Execution struct {
 	// A query has Compiled, and a Cursor until it is exhausted.
 	Compiled *exec.Statement
 	Cursor   *exec.Cursor
+	// RoleGuard is set for a query that can be suspended, until its transaction ends.
+	RoleGuard *exec.RoleGuard
 	// RowCount is the number of rows that a finished statement has affected.
 	RowCount int64
 	// ProduceRow, if set, yields the rows of a utility statement.

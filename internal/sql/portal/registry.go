@@ -341,6 +341,9 @@ func (r *Registry) ListCursors(isSelected func(*Portal) bool) (cursors []*Portal
 
 // ExpireRoutineCursors closes the cursors of routines at the end of a transaction, except those in loopCursors that store all their rows.
 func (r *Registry) ExpireRoutineCursors(loopCursors []*Portal) {
+	for _, cursor := range loopCursors {
+		cursor.RoleGuard = nil
+	}
 	r.closePortals(func(candidate *Portal) bool {
 		return candidate.IsRoutineCursor && (candidate.Cursor != nil || candidate.IsMaterializedLazily() || !slices.Contains(loopCursors, candidate))
 	})
@@ -349,7 +352,7 @@ func (r *Registry) ExpireRoutineCursors(loopCursors []*Portal) {
 // DiscardTransactionPortals closes the portals that end with their transaction.
 func (r *Registry) DiscardTransactionPortals() {
 	r.closePortals(func(candidate *Portal) bool {
-		candidate.scroll.stopWatchingInputs()
+		candidate.RoleGuard = nil
 		return !candidate.IsHoldable
 	})
 }

@@ -38,8 +38,6 @@ type catalogReads struct {
 	passedComparison membershipComparison
 	// isEditing is set during DDL, whose result would lack the changes of a catalog that was adopted meanwhile.
 	isEditing bool
-	// cursorReads is nil outside CursorWatcher.WatchReads.
-	cursorReads *CursorReads
 }
 
 func (c *catalogReads) add(oid catalog.OID) {
@@ -83,7 +81,6 @@ func (c *catalogReads) ReadCatalog() { c.add(wholeCatalog) }
 func (c *catalogReads) ReadTables(tables []*catalog.Table) {
 	for _, table := range tables {
 		c.storage.startQuery()
-		c.cursorReads.addTable(table)
 		if table.OID < catalog.FirstUserOID {
 			c.ReadCatalog()
 		} else {

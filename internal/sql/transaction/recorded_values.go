@@ -123,11 +123,6 @@ func (r *Runner) runRecorded(request valueRequest, operation func() (bool, error
 	} else if err := r.RecordEffect(EffectSession); err != nil {
 		return false, err
 	}
-	if request.kind != preparedStatementAccess {
-		if err := r.Cursors.countEffect(); err != nil {
-			return false, err
-		}
-	}
 	isSuccessful, err := operation()
 	r.record.recordValue(recordedValue{valueRequest: request, isSuccessful: isSuccessful, err: err})
 	return isSuccessful, err

@@ -1,6 +1,9 @@
 package transaction
 
-import "github.com/baltra/baltradb/internal/sql/exec"
+import (
+	"github.com/baltra/baltradb/internal/sql/exec"
+	"github.com/baltra/baltradb/internal/sql/settings"
+)
 
 // EnterRestrictedMode implements exec.Identity.
 func (s *SessionState) EnterRestrictedMode(mode *exec.RestrictedMode) (restore func()) {
@@ -11,6 +14,14 @@ func (s *SessionState) EnterRestrictedMode(mode *exec.RestrictedMode) (restore f
 		s.applyIdentity(outer)
 		s.environment.SearchPath = outerPath
 	}
+}
+
+// ReplaceSettings implements exec.Identity.
+func (s *SessionState) ReplaceSettings(values *settings.Values) {
+	replaced := s.current
+	replaced.settings = values
+	s.applyIdentity(replaced)
+	s.applyLockTimeout()
 }
 
 // IsRestricted implements exec.Identity.

@@ -19,7 +19,6 @@ type restartKind uint8
 const (
 	// restartNone returns the error to the client.
 	restartNone restartKind = iota
-	restartAtSameSnapshot
 	restartAtLatestSnapshot
 	// The remaining kinds replace the storage transaction, and so release its locks.
 	restartInteractive
@@ -31,9 +30,6 @@ const (
 func (r *Runner) chooseRestart(cause error) restartKind {
 	switch isDeadlock := sqlstate.HasCode(cause, sqlstate.DeadlockDetected); {
 	case r.retryScope.state != scopeRetryable:
-	case errors.Is(cause, errHasEffect) && !r.storage.mayHaveWrites:
-		// Storage has no write to discard, and the reads of a block without locks may hold only at its snapshot.
-		return restartAtSameSnapshot
 	case IsRetryable(cause):
 		return restartAtLatestSnapshot
 	case errors.Is(cause, errNeedsLocks):
@@ -161,7 +157,6 @@ func (y *retry) restartScope(cause error) (err error) {
 	switch r.chooseRestart(cause) {
 	case restartNone:
 		return cause
-	case restartAtSameSnapshot:
 	case restartAtLatestSnapshot:
 		if err = r.storage.restartFromCheckpoint(cause, &scope.start); sqlstate.HasCode(err, sqlstate.DeadlockDetected) {
 			return y.restartScope(err) // The restart's own locks have closed a cycle.
@@ -191,7 +186,7 @@ func (y *retry) restartScope(cause error) (err error) {
 	r.record.inputSize = scope.startInputSize
 	scope.retainedSize, scope.isRestarted, scope.check = 0, true, checkComplete
 	// Unless something has conflicted, the client must see no gap in a sequence.
-	scope.sequenceChanges.rewind(errors.Is(cause, errNeedsLocks) || errors.Is(cause, errHasEffect))
+	scope.sequenceChanges.rewind(errors.Is(cause, errNeedsLocks))
 	r.rewindTo(&scope.start)
 	r.storage.disableSchemaAdoption()
 	return nil

@@ -19,8 +19,6 @@ type retryScope struct {
 	postponedIndex int
 	postponedEnd   kv.Savepoint
 	isRestarted    bool
-	// forbidsEffects is set during RunWithoutEffects, and hasMetEffect once that has restarted the retry scope.
-	forbidsEffects, hasMetEffect bool
 	// isStatementReadOnly is set if the running statement is a query that can neither write nor lock a row, and isStatementLast
 	// if Sync follows it.
 	isStatementReadOnly, isStatementLast bool

@@ -129,7 +129,6 @@ type Runner struct {
 	Verifier      Verifier
 	Client        ClientStream
 	AdvisoryLocks AdvisoryLocks
-	Cursors       CursorWatcher
 	Autocommit    Autocommit
 
 	portals   *portal.Registry
@@ -187,8 +186,6 @@ type transaction struct {
 	startSerial portal.Serial
 	// blockStartCost is the meter's total cost at BEGIN.
 	blockStartCost admission.Cost
-	// lastWriteCounts has the effect count of the last write to each table of a CursorReads, by the prefix of its row keys.
-	lastWriteCounts map[string]int
 	// initialOIDFloor covers the rollbacks before the transaction, and abortedOIDFloor those of its subtransactions.
 	initialOIDFloor, abortedOIDFloor catalog.OIDFloor
 }
@@ -202,7 +199,7 @@ func NewRunner(config Config) *Runner {
 	}
 	initial := stateVersion{settings: config.Settings, sessionSettings: config.Settings}
 	r.Session = SessionState{sessionContext: &r.sessionContext, storage: &r.storage, schema: config.Schema, current: initial, committed: initial}
-	r.Verifier.runner, r.Client.runner, r.AdvisoryLocks.runner, r.Cursors.runner, r.Autocommit.runner, r.storage.runner = r, r, r, r, r, r
+	r.Verifier.runner, r.Client.runner, r.AdvisoryLocks.runner, r.Autocommit.runner, r.storage.runner = r, r, r, r, r
 	r.sequences.current = exec.NewSequenceState(environment)
 	environment.Txn, environment.Sequences, environment.ChooseUUID = &r.storage, r.sequences.current, r.record.chooseUUID
 	environment.RecordRowChange, environment.GetRandomSource, environment.ChooseTime = r.storage.recordRowChange, r.record.getRandomSource, r.storage.chooseTime

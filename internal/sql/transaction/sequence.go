@@ -1,7 +1,6 @@
 package transaction
 
 import (
-	"cmp"
 	"context"
 	"slices"
 
@@ -80,7 +79,7 @@ func (t *storageTxn) prepareSequenceChange(command string, id uint32) (isPrivate
 		}
 	}
 	r.sequences.snapshot = nil
-	return slices.Contains(r.sequences.createdIDs, id), cmp.Or(err, r.Cursors.countEffect())
+	return slices.Contains(r.sequences.createdIDs, id), err
 }
 
 func (t *storageTxn) AdvanceSequence(ctx context.Context, sequence kv.Sequence, count int) (_ int64, _ int, err error) {

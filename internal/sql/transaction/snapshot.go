@@ -104,6 +104,11 @@ func (t *storageTxn) takePinnedSnapshot() error {
 	return err
 }
 
+// AdvancesSnapshot reports whether a later statement of the transaction can see later commits than the running one.
+func (r *Runner) AdvancesSnapshot() bool {
+	return r.storage.isInteractive && !r.transaction.isSnapshotOnly
+}
+
 // TakeCursorSnapshot follows the planning of a cursor. A block's first read locks its catalog records, and gives it the snapshot at
 // which it outlives DDL once it has lost those locks.
 func (r *Runner) TakeCursorSnapshot() error {

@@ -25,8 +25,6 @@ type storageTxn struct {
 	txnCount int
 	// temporaryStore is nil unless the session has temporary objects, or its transaction has had some.
 	temporaryStore *temporary.Store
-	// visibleWriteLimit, unless it is zero, bounds kv.ReadOptions.Before.
-	visibleWriteLimit kv.Savepoint
 }
 
 // storageUsage is what has happened in one storage transaction.
@@ -124,7 +122,6 @@ func (r *Runner) DeferPatch(key, patch []byte) (isDeferred bool, err error) {
 		return false, err
 	}
 	r.storage.mayHaveWrites, r.storage.hasUnlockedPatch = true, true
-	r.Cursors.effectCount++
 	r.record.running.addRowKey(key, false)
 	return true, nil
 }
@@ -171,9 +168,6 @@ func (t *storageTxn) Read(ctx context.Context, reads []kv.Read, options kv.ReadO
 			return nil, err
 		}
 	}
-	if limit := t.visibleWriteLimit; limit != 0 && (options.Before == 0 || options.Before > limit) {
-		options.Before = limit
-	}
 	options.IsBlind, t.hasRead = t.isUpdatingBlindly, true
 	t.lockReadsUnlessRetryable()
 	previousCount := t.GetRoundTripCount()
@@ -206,10 +200,6 @@ func (t *storageTxn) LockRecords(ctx context.Context, records []kv.RecordLock) e
 // checkWritable lets a read-only transaction change temporary tables.
 func (t *storageTxn) checkWritable(command string, key []byte) error {
 	t.mayHaveWrites = true
-	if err := t.runner.Cursors.countEffect(); err != nil {
-		return err
-	}
-	t.runner.Cursors.recordWatchedWrite(key)
 	if temporary.IsTemporaryKey(key) {
 		return nil
 	} else if err := t.runner.CheckWritable(command); err != nil {

@@ -1,4 +1,4 @@
-"""In PostgreSQL, a cursor omits the rows that are committed after it opened. That of a block that has only read returns them (README.md).
+"""A cursor omits the rows that are committed after it opened, also if its result exceeds what it reads ahead (docs/sql.md, Cursors).
 
 A job inserts one renewal per row through a second connection, and must not fetch its own renewals. The control's block is READ ONLY.
 """

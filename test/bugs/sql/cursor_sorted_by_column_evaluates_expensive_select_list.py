@@ -1,8 +1,6 @@
-"""On the default budget, the first FETCH of a text search that is sorted by an unindexed column gets 53400.
+"""On the default budget, the first FETCH of a text search that is sorted by an unindexed column does not get 53400.
 
-Promise: README.md: results are those of PostgreSQL 17, which evaluates a cursor's expensive select items above its sort.
-Cause: isCheapAndStable ignores the cost of a built-in function. make_sort_input_target postpones an item that costs over 10 operators,
-such as ts_headline or to_tsvector, in a cursor or under a LIMIT.
+PostgreSQL 17 evaluates a cursor's expensive select items above its sort.
 With CONTROL=1, the select list has no ts_headline.
 """
 import psycopg

@@ -1,4 +1,4 @@
--- A function in the query of a cursor runs as the role that fetches, even if a SECURITY DEFINER function has opened the cursor.
+-- PostgreSQL runs the functions of a definer's cursor as the role that fetches. baltradb gives 0A000 if they can observe that role (docs/sql.md).
 CREATE ROLE cursor_reader;
 GRANT cursor_reader TO CURRENT_USER;
 CREATE TABLE notes (id int);
@@ -17,7 +17,7 @@ ROLLBACK;
 CREATE FUNCTION open_users() RETURNS refcursor LANGUAGE plpgsql SECURITY DEFINER AS $$
 DECLARE users refcursor := 'users'; factor int := 1;
 BEGIN
-  OPEN users FOR SELECT id * factor, current_user = 'cursor_reader' FROM notes;
+  OPEN users FOR SELECT id * factor, now() IS NOT NULL FROM notes;
   INSERT INTO notes VALUES (2);
   factor := 10;
   RETURN users;

@@ -1,7 +1,6 @@
-"""A FOR loop silently ends after its first 10 rows once its body changes a setting that the query's filter reads.
+"""A FOR loop reads all its rows, also if its body changes a setting that the query's filter reads (docs/sql.md, Cursors).
 
-Later rows see the settings of the body (docs/writes.md), so PostgreSQL returns the other tenant's 20 remaining rows. As in
-cursor_loses_rows_after_setting_change, storage tests the setting's first value and the filter its current one. CONTROL=1 sets the same tenant.
+CONTROL=1 sets the same tenant.
 """
 from cluster import IS_CONTROL, Cluster, run_case
 

@@ -1,4 +1,4 @@
--- PostgreSQL calls the volatile functions of a held cursor at FETCH, so they see a later SET or nextval. baltradb gives 0A000.
+-- PostgreSQL calls the volatile functions of a held cursor at FETCH, so they see a later SET or nextval. In baltradb, they keep the settings of DECLARE (docs/sql.md).
 CREATE SEQUENCE s;
 CREATE FUNCTION get_label() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN current_setting(''app.label''); END';
 SET app.label = 'old';
@@ -13,7 +13,7 @@ FETCH labels;
 ROLLBACK TO before_fetch;
 FETCH numbers;
 COMMIT;
--- Its COMMIT rewinds a held cursor that can scroll, and so calls the functions of the fetched rows again.
+-- PostgreSQL's COMMIT may call the functions of the fetched rows again. baltradb computes each row once.
 CREATE TABLE item AS SELECT generate_series(1, 2) id;
 CREATE TABLE subscriber (id int);
 CREATE TABLE outbox (id int);

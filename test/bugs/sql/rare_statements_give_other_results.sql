@@ -22,7 +22,7 @@ SELECT count(*) FROM (SELECT DISTINCT ON (key) 7 AS key FROM generate_series(1, 
 SET app.name = 'a';
 DISCARD ALL;
 SELECT current_setting('app.name', true) IS NULL;
--- A SCROLL cursor refuses to fetch a row with a volatile function twice. PostgreSQL calls the function again in some plans.
+-- A SCROLL cursor computes a row with a volatile function once. PostgreSQL calls the function again in some plans.
 CREATE SEQUENCE counter;
 BEGIN;
 DECLARE numbers SCROLL CURSOR FOR SELECT nextval('counter') FROM generate_series(1, 2);
