@@ -38,10 +38,6 @@ PostgreSQL queues the check of a rewritten row with the rewriting action, and gi
 For the same reason, a statement can succeed if a later level repairs a row whose check an action has queued, or a row that a trigger updates between two levels after its check has passed.
 Of 25,620 random statements, most with triggers, two of the latter kind gave PostgreSQL's `23503` before ced13dd2 and now succeed.
 
-Grouping by foreign key also orders the next level differently from PostgreSQL, which can give a needless `23503`, also before this fix
-(the expected failure test/bugs/sql/grouped_cascade_reorders_no_action_check). Running each level key by key would match PostgreSQL, at the cost that the attempts above measured.
-Checking every rewritten row again, as PostgreSQL does, would expose more statements to that order.
-
 The narrower postponement and split leave two cases in test/bugs/sql, which pass on 063643c6. No further fix was tried.
 
 - noop_trigger_makes_check_of_rewritten_row_fail is a regression from `hasCalledTrigger`, which cannot tell a trigger's write from an action's. The rule stays, because without it a statement succeeds and loses its row. A fix must record the rows that actions rewrite.

@@ -25,6 +25,8 @@ type removedKey struct {
 	oldValues, newValues []types.Datum
 	// sequenceNumber orders the keys of all removals by parent row, and then by foreign key.
 	sequenceNumber int
+	// causeNumber is the sequenceNumber of the key whose action has removed this one, or 0.
+	causeNumber int
 }
 
 // queueRemovals queues the referenced keys that oldRow has and newRow, which is nil for a deletion, has not.
@@ -63,14 +65,40 @@ func (q *mutationQueue) addRemovedKey(reference *plan.Reference, action catalog.
 		q.removals = append(q.removals, &removal{reference: reference, action: action, isDelete: isDelete})
 	}
 	q.removedKeyCount++
-	key.sequenceNumber = q.removedKeyCount
+	key.sequenceNumber, key.causeNumber = q.removedKeyCount, q.causeNumber
 	q.removals[position].keys = append(q.removals[position].keys, key)
 	return q.chargeEntry(key.oldValues, key.newValues)
+}
+
+// orderByCause renumbers the keys of one level in PostgreSQL's order, which handles one key of the previous level after the other. They
+// were queued by foreign key. The level keeps its set of numbers.
+func orderByCause(removals []*removal) {
+	var ordered []*removedKey
+	var numbers []int
+	for _, removed := range removals {
+		for i := range removed.keys {
+			ordered, numbers = append(ordered, &removed.keys[i]), append(numbers, removed.keys[i].sequenceNumber)
+		}
+	}
+	slices.Sort(numbers)
+	slices.SortFunc(ordered, func(a, b *removedKey) int {
+		return cmp.Or(a.causeNumber-b.causeNumber, a.sequenceNumber-b.sequenceNumber)
+	})
+	for i, key := range ordered {
+		key.sequenceNumber = numbers[i]
+	}
+	for _, removed := range removals {
+		slices.SortFunc(removed.keys, func(a, b removedKey) int { return a.sequenceNumber - b.sequenceNumber })
+	}
+	slices.SortFunc(removals, func(a, b *removal) int { return a.keys[0].sequenceNumber - b.keys[0].sequenceNumber })
 }
 
 // enforceRemovals handles one level of a cascade. It reads the children of all removals together, then takes the
 // actions and runs checks in order, as PostgreSQL does.
 func (q *mutationQueue) enforceRemovals(removals []*removal, checks []queuedParentCheck) error {
+	if q.causeNumber != 0 {
+		orderByCause(removals)
+	}
 	searches := make([]*childSearch, len(removals))
 	for i, removed := range removals {
 		searches[i] = newChildSearch(removed)
@@ -299,7 +327,7 @@ func (q *mutationQueue) modifyChildren(search *childSearch) error {
 		}
 	}
 	for _, child := range search.children {
-		remaining = remaining[1:]
+		remaining, q.causeNumber = remaining[1:], search.keys[child.keyOrdinal].sequenceNumber
 		if err := writer.target.Decoder.Decode(child.value, oldRow); err != nil {
 			return err
 		}

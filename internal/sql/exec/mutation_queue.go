@@ -50,6 +50,8 @@ type mutationQueue struct {
 	postponedChecks              []*parentCheck
 	chargedSize, removedKeyCount int
 	hasCalledTrigger             bool
+	// causeNumber is removedKey.causeNumber for the last row that an action has written.
+	causeNumber int
 }
 
 // getWriter returns the statement's writer of target, attached to environment.

@@ -1,8 +1,8 @@
-"""A DELETE of two parents gets 23503 for a row that its own cascade deletes. PostgreSQL 17 accepts it.
+"""A DELETE of two parents gets no 23503 for a row that its own cascade deletes, as in PostgreSQL 17.
 
 Promise: docs/writes.md: results and error codes of foreign keys are those of PostgreSQL 17.
 Cause: enforceRemovals groups the actions of a level by foreign key, so it deletes the comment of member 2 before the project of member 1.
-On the next level, the NO ACTION check of that comment precedes the cascade from the project.
+On the next level, the NO ACTION check of that comment preceded the cascade from the project.
 With CONTROL=1, the project's foreign key is created first, so both orders agree.
 """
 import psycopg
