@@ -38,6 +38,51 @@ func TestBlockWaitsForAWriteOnlyIfItsPolicyShowsTheRow(t *testing.T) {
 	})
 }
 
+const policyFunctionSchema = `; CREATE TABLE friend (name text, owner text); INSERT INTO friend VALUES ('ada', 'ada'), (NULL, 'ada'), ('bob', 'bob');
+	GRANT SELECT ON friend TO member; CREATE SEQUENCE call_count; GRANT ALL ON SEQUENCE call_count TO member;
+	CREATE FUNCTION uid() RETURNS text LANGUAGE sql STABLE AS $$ SELECT current_setting('app.name') $$;
+	CREATE FUNCTION list_friends() RETURNS text[] LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = public AS
+		'BEGIN RETURN ARRAY(SELECT name FROM friend WHERE owner = uid() AND name IS NOT NULL); END';
+	CREATE FUNCTION count_call() RETURNS text LANGUAGE plpgsql STABLE AS $$ BEGIN RETURN CASE nextval('call_count') WHEN 1 THEN 'ada' WHEN 2 THEN 'bob' END; END $$`
+
+// The database has one range: a split one waits for the row lock of a hidden row under any policy.
+func TestStorageTestsTheFunctionOrSubqueryOfAPolicy(t *testing.T) {
+	url := sqltest.StartNode(t).CreateDatabase("app")
+	owner, member := sqltest.Connect(t, url), sqltest.Connect(t, url)
+	owner.Run(hiddenRowSchema + policyFunctionSchema)
+	member.Run("SET app.name = ada")
+	for _, policy := range []string{
+		"author = uid()", "author = (SELECT uid())", "uid() = author OR note = 'public'", "author = ANY (list_friends())",
+		"author IN (SELECT name FROM friend WHERE owner = uid())", "author = ANY (ARRAY(SELECT name FROM friend WHERE owner = uid() AND name > ''))",
+		"id = 1 OR author IN (SELECT name FROM friend WHERE false)",
+	} {
+		owner.Run("ALTER POLICY own ON account USING (" + policy + ")")
+		require.Equal(t, "{1}", member.Run("SET LOCAL ROLE member; SELECT array_agg(id) FROM account"), policy)
+		for statement, expectedCode := range map[string]string{"UPDATE account SET note = 'x' WHERE id = 2": "", "UPDATE account SET note = 'x' WHERE id = 1": "55P03"} {
+			for _, query := range []string{"SELECT * FROM account", "SELECT * FROM account WHERE id IN (1, 2)", "UPDATE account SET note = 'y'"} {
+				require.Equal(t, expectedCode, readBesideBlock(owner, member, statement, query), "%s beside %s under %s", query, statement, policy)
+			}
+		}
+	}
+}
+
+func TestEarlyEvaluationOfAPolicyChangesNoOutcome(t *testing.T) {
+	forEachLayout(t, hiddenRowSchema+policyFunctionSchema, func(t *testing.T, session, _ *sqltest.Connection) {
+		for policy, expected := range map[string]string{
+			// app.name is not set.
+			"note IS NULL OR author = uid()": "2", "email = 'a' OR author = uid()": "42704",
+			"note IS NULL OR author = (SELECT name FROM friend)": "2", "email = 'a' OR author = (SELECT name FROM friend)": "21000",
+			"note IS NULL OR author IN (SELECT uid())": "2", "email = 'a' OR author IN (SELECT uid())": "42704",
+			// A STABLE routine with an effect runs once for each row, and never more often.
+			"author = count_call()": "2",
+		} {
+			session.Run("BEGIN; ALTER POLICY own ON account USING (" + policy + "); SET LOCAL ROLE member")
+			require.Equal(t, expected, queryValueOrCode(t, session, "SELECT count(*) FROM account"), policy)
+			session.Run("ROLLBACK")
+		}
+	})
+}
+
 func TestBlockDoesNotWaitForTheLockOfAHiddenRow(t *testing.T) {
 	url := sqltest.StartNode(t).CreateDatabase("app")
 	owner, member := sqltest.Connect(t, url), sqltest.Connect(t, url)

@@ -71,6 +71,12 @@ func (b *Binder) bindPolicy(use *relationUse, columns []plan.ColumnID, policy *c
 	node, err := parser.ParseStoredExpression(text)
 	b.check(err)
 	condition := b.bindCondition(&scope{query: query, relations: []*relation{row}, clause: "policy expressions"}, "POLICY", node)
+	condition.Contains(func(part *plan.Expr) bool {
+		if part.Kind == plan.ExprSubquery {
+			part.Subquery.IsInPolicy = true
+		}
+		return false
+	})
 	for s := use.scope.parent; s != nil; s = s.parent {
 		s.query.IsVolatile, s.query.CanWrite = s.query.IsVolatile || query.IsVolatile, s.query.CanWrite || query.CanWrite
 		s.query.CallsStableRoutine = s.query.CallsStableRoutine || query.CallsStableRoutine

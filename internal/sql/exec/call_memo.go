@@ -27,7 +27,7 @@ type callCounters struct {
 // those: generators of random IDs are often declared so. It fails in a speculative call.
 func (e *Environment) RecordEffect() error {
 	e.calls.effectCount++
-	if e.callBatch != nil {
+	if e.callBatch != nil || e.forbidsEffects {
 		return errSpeculativeEffect
 	}
 	return nil
@@ -58,8 +58,16 @@ func (e *execution) compileUserCall(expr *plan.Expr) func(*builtins.Context, []t
 			return e.callUserFunction(call, args)
 		}
 	}
-	memo := &callMemo{call: call, isCorrelated: expr.Contains((*plan.Expr).IsRegister), memory: memoryCharge{execution: e}}
-	e.addCloser(memo.reset)
+	// A scan's filter and its selection share the results.
+	memo := e.callMemos[expr]
+	if memo == nil {
+		memo = &callMemo{call: call, isCorrelated: expr.Contains((*plan.Expr).IsRegister), memory: memoryCharge{execution: e}}
+		e.addCloser(memo.reset)
+		if e.callMemos == nil {
+			e.callMemos = map[*plan.Expr]*callMemo{}
+		}
+		e.callMemos[expr] = memo
+	}
 	return memo.callFunction
 }
 

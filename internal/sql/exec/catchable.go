@@ -11,6 +11,11 @@ import (
 // cancellation and lost storage.
 var fatalClasses = []string{"08", "40", "53", "57", "58", "XX"}
 
+// canPostpone reports whether err depends only on the values of a row, so that an early evaluation can leave it to the row's consumer.
+func canPostpone(err error) bool {
+	return IsCatchable(err) && !sqlstate.HasCode(err, sqlstate.LockNotAvailable)
+}
+
 // IsCatchable reports whether a statement can continue after err.
 func IsCatchable(err error) bool {
 	sqlError, isSQLError := errors.AsType[*sqlstate.Error](err)

@@ -65,6 +65,8 @@ type Environment struct {
 	caller *execution
 	// callBatch is nil unless routines are being called speculatively.
 	callBatch *callBatch
+	// forbidsEffects is set while a routine is called before any row needs its result.
+	forbidsEffects bool
 	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.
 	callerWrites *callerWrites
 	// SessionReads is nil unless a result is being computed that a change of the session can outdate.

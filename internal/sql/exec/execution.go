@@ -72,13 +72,15 @@ type execution struct {
 	writtenTableOIDs []catalog.OID
 
 	// These are used while the instance is built.
-	observingCallCount int // The calls of set functions for which isObservedBy holds, and the locks that refuse written rows.
-	subqueries         map[*plan.Expr]evaluator
-	commonTables       map[*plan.CommonTable]*commonTable
-	lookaheads         map[*plan.Lookahead]*lookahead
-	prefetchedResults  map[*plan.Scan]*prefetchedResults
-	searchScans        map[*plan.SearchScan]*searchScan
-	workTables         map[plan.ColumnID]*rowBuffer
+	observingCallCount   int // The calls of set functions for which isObservedBy holds, and the locks that refuse written rows.
+	subqueries           map[*plan.Expr]evaluator
+	quantifiedSubqueries map[*plan.Expr]*quantifiedSubquery
+	callMemos            map[*plan.Expr]*callMemo
+	commonTables         map[*plan.CommonTable]*commonTable
+	lookaheads           map[*plan.Lookahead]*lookahead
+	prefetchedResults    map[*plan.Scan]*prefetchedResults
+	searchScans          map[*plan.SearchScan]*searchScan
+	workTables           map[plan.ColumnID]*rowBuffer
 	// skipsCaching is set where caching an expression's value for the execution cannot pay.
 	skipsCaching bool
 

@@ -139,7 +139,11 @@ func (c *indexCache) load() error {
 		c.entryBuilder = c.execution.newEntryBuilder(c.node)
 		c.selections = c.execution.newKeyedSelectionBuilder(c.node, c.entryBuilder != nil)
 	}
-	read := c.makeSourceRead(c.selections.getSelection())
+	selection, err := c.selections.getSelection()
+	if err != nil {
+		return err
+	}
+	read := c.makeSourceRead(selection)
 	read.IndexJoin = c.followsSource()
 	for hasMore := true; hasMore; {
 		results, err := c.execution.read([]kv.Read{read}, kv.LockNone)

@@ -167,7 +167,10 @@ func (r *pairReader) fetch() error {
 	// remembers only whole rows.
 	selectsPoints := r.execution.environment.Txn.LocksReads() || len(window) >= minSelectedPointCount && r.prefetched == nil
 	if selectsPoints || r.reads[r.current].End != nil {
-		selection = r.getSelection()
+		var err error
+		if selection, err = r.getSelection(); err != nil {
+			return err
+		}
 	}
 	for i := range window {
 		if window[i].isPending() {
@@ -233,12 +236,12 @@ func (r *pairReader) readFromStorage(reads []kv.Read) (results []kv.Result, err 
 	return results, err
 }
 
-func (r *pairReader) getSelection() *kv.Selection {
+func (r *pairReader) getSelection() (*kv.Selection, error) {
 	if r.substitute.isActive() {
 		return r.substitute.selections.getSelection()
 	}
 	if r.selections == nil {
-		return nil
+		return nil, nil
 	}
 	return r.selections.getSelection()
 }

@@ -36,6 +36,8 @@ type selectionBuilder struct {
 	// settingsVersion and access are those of selection.
 	settingsVersion uint64
 	access          catalog.Access
+	// err is the argument of recordError, until getSelection returns it.
+	err error
 }
 
 // testAppender appends alternative tests, of which each row that satisfies a condition passes one. It returns false if
@@ -112,9 +114,9 @@ func (b *selectionBuilder) isOutdated() bool {
 }
 
 // getSelection returns the selection of the current execution, under the current user and settings.
-func (b *selectionBuilder) getSelection() *kv.Selection {
+func (b *selectionBuilder) getSelection() (*kv.Selection, error) {
 	if b.isBuilt && !b.isOutdated() {
-		return &b.selection
+		return &b.selection, nil
 	}
 	b.settingsVersion, b.access = b.execution.environment.SettingsVersion, b.execution.environment.Access
 	var tests []fields.Test
@@ -122,13 +124,17 @@ func (b *selectionBuilder) getSelection() *kv.Selection {
 		if appendClause == nil {
 			break
 		}
-		if extended, ok := appendClause(tests); ok && len(extended) > len(tests) && len(extended) <= fields.MaxTestCount {
+		extended, ok := appendClause(tests)
+		if err := b.err; err != nil {
+			b.err = nil
+			return nil, err
+		} else if ok && len(extended) > len(tests) && len(extended) <= fields.MaxTestCount {
 			tests = extended
 			tests[len(tests)-1].EndsClause = true
 		}
 	}
 	b.selection.Program, b.isBuilt = fields.AppendProgram(b.selection.Program[:0], tests, b.projection), true
-	return &b.selection
+	return &b.selection, nil
 }
 
 func (b *selectionBuilder) addClauses(condition *plan.Expr) {
@@ -164,6 +170,8 @@ func (b *selectionBuilder) compileCondition(condition *plan.Expr) testAppender {
 				return appendTests
 			}
 		}
+	case plan.ExprSubquery:
+		return b.compileMembership(condition)
 	case plan.ExprColumn:
 		return b.compileFixedTest(condition, fields.Equal, types.NewBool(true))
 	case plan.ExprNot:
@@ -241,13 +249,14 @@ func (b *selectionBuilder) compileFixedTest(expr *plan.Expr, passing fields.Outc
 // per execution. If that value is an error, the scan's filter reports it.
 func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fields.Test, types.Datum) ([]fields.Test, bool)) testAppender {
 	isStable := expr.GetVolatility() != builtins.Immutable
-	if !expr.IsRepeatable() || isStable && !b.testsStableValues {
+	if !expr.IsRepeatable() && !b.canEvaluateEarly(expr) || isStable && !b.testsStableValues {
 		return nil
 	}
 	b.hasStableOperand = b.hasStableOperand || isStable
-	operand := b.execution.compileOperand(expr)
+	operand, hasSubquery := b.execution.compileOperand(expr), expr.ContainsKind(plan.ExprSubquery)
 	return func(tests []fields.Test) ([]fields.Test, bool) {
-		value, err := operand.get()
+		value, err := b.evaluateEarly(operand, hasSubquery)
+		b.recordError(err)
 		if err != nil || value.IsNull() {
 			return tests, false
 		}

@@ -18,6 +18,16 @@ type subqueryRunner struct {
 	dependencies *dependencyTracker
 	// isVolatile is set for a correlated subquery that must run on every evaluation.
 	isVolatile bool
+	// err is the outcome of the last run. A scan's filter repeats that of an early evaluation.
+	err error
+}
+
+// runIfStale calls run unless the last outcome is current.
+func (r *subqueryRunner) runIfStale(run func() error) error {
+	if r.isStale() {
+		r.err = r.dependencies.settings.recordReads(run)
+	}
+	return r.err
 }
 
 func (r *subqueryRunner) isStale() bool {
@@ -36,6 +46,7 @@ func (e *execution) compileSubquery(expr *plan.Expr) evaluator {
 		columns: subquery.Query.ListTargetColumns(), dependencies: e.newDependencyTracker(subquery.Dependencies),
 		isVolatile: subquery.IsVolatile() && !subquery.HasStartDependency || subquery.RepeatsStableCalls}
 	e.skipsCaching = skipsCaching
+	e.addCloser(func() { runner.err = nil })
 	if len(subquery.Dependencies) > 0 {
 		runner.dependencies.settings = e.newSettingsTracker(subquery.Plan)
 	}
@@ -52,7 +63,11 @@ func (e *execution) compileSubquery(expr *plan.Expr) evaluator {
 	case plan.SubqueryArray:
 		evaluate = runner.cacheValue(runner.newArrayReader())
 	default:
-		evaluate = newQuantifiedSubquery(runner).evaluate
+		quantified := newQuantifiedSubquery(runner)
+		if e.quantifiedSubqueries == nil {
+			e.quantifiedSubqueries = map[*plan.Expr]*quantifiedSubquery{}
+		}
+		evaluate, e.quantifiedSubqueries[expr] = quantified.evaluate, quantified
 	}
 	if e.subqueries == nil {
 		e.subqueries = map[*plan.Expr]evaluator{}
@@ -63,13 +78,12 @@ func (e *execution) compileSubquery(expr *plan.Expr) evaluator {
 
 func (r *subqueryRunner) cacheValue(read evaluator) evaluator {
 	value := r.execution.newScratch(1)
-	return func() (_ types.Datum, err error) {
-		if r.isStale() {
-			err = r.dependencies.settings.recordReads(func() (err error) {
-				value[0], err = read()
-				return err
-			})
-		}
+	run := func() (err error) {
+		value[0], err = read()
+		return err
+	}
+	return func() (types.Datum, error) {
+		err := r.runIfStale(run)
 		return value[0], err
 	}
 }
@@ -176,10 +190,8 @@ func (q *quantifiedSubquery) load() error {
 }
 
 func (q *quantifiedSubquery) evaluate() (types.Datum, error) {
-	if q.isStale() {
-		if err := q.dependencies.settings.recordReads(q.load); err != nil {
-			return types.Null, err
-		}
+	if err := q.runIfStale(q.load); err != nil {
+		return types.Null, err
 	}
 	if q.hashed == nil {
 		return q.compareRows(q.rows)

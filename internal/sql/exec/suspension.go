@@ -8,7 +8,6 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/types"
-	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // A started query keeps its settings, catalog and snapshot while other statements run between its rows, so it does not matter when
@@ -60,7 +59,7 @@ func (c *Cursor) ReadAhead() error {
 	maxSize := min(maxReadAheadSize, c.meter.GetMemoryLimit()/2-int(c.meter.GetMemoryAccount().GetUsed()))
 	for endCost := c.meter.GetTotalCost() + maxReadAheadCost; ; {
 		row, err := c.resumePlan()
-		if IsCatchable(err) && !sqlstate.HasCode(err, sqlstate.LockNotAvailable) {
+		if canPostpone(err) {
 			s.pendingError = err
 			return nil
 		} else if row == nil {

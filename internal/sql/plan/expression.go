@@ -139,6 +139,8 @@ type Subquery struct {
 	RepeatsStableCalls bool
 	// HasSingleCalls is set if Query has stateful calls that Binding.RepeatsStatefulCalls does not count.
 	HasSingleCalls bool
+	// IsInPolicy is set for a subquery of a policy's condition.
+	IsInPolicy bool
 	// Original, if set, is an earlier subquery of the same query with the same text and meaning.
 	Original *Subquery
 }

@@ -1,7 +1,6 @@
-"""A block's read gets 55P03 for an uncommitted write of a row that a policy with a subquery hides, which reveals that row.
+"""A block's read does not wait for an uncommitted write of a row that a policy with an uncorrelated subquery hides.
 
 Promise (docs/roles.md): a role sees only the rows that its policies allow.
-Cause: storage cannot test the subquery, so the read's lock conflicts with every write of its key.
 CONTROL=1 commits the owner's write first.
 """
 import psycopg
