@@ -13,6 +13,8 @@ from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from operator_steps import list_ranges, wait_until_replicated
 
 ALERT_THRESHOLD = 0.000001
+# The database is then too large to be packed again, so the balance gives its range other nodes than its neighbors.
+SIZE_FLAGS = () if IS_CONTROL else ("--max-range-bytes", "16", "--max-isolated-range-bytes", "1GiB")
 
 
 def read_sums(nodes):
@@ -47,7 +49,7 @@ def find_node_pair(cluster, range_id):
 
 def check():
     for _ in range(5):
-        with Cluster("--storage-nodes", "6", "--ranges-per-node=-1", "--node-memory", "512MiB") as cluster:
+        with Cluster("--storage-nodes", "6", "--ranges-per-node=-1", "--node-memory", "512MiB", *SIZE_FLAGS) as cluster:
             wait_until_replicated(cluster)
             cluster.create_database("viral")
             path = "/v1/databases/viral/" + ("ranges" if IS_CONTROL else "isolate")
