@@ -40,6 +40,7 @@ The store's check for 150 ms remains, because it hands over within 1.1 s and tel
 | Syncs of 100 ms | 1.3 s | 3.0 s | 17 ms | 15 ms | 8 ms |
 
 **A wrong guess:** that syncs of 100 ms are below the former limit. On that disk a log write queues behind the checkpoint's sync, and takes 200 ms. The case now uses 40 ms.
+A second run with those, on busier cores, led for 3.4, 4.4 and 4.9 s. Its p99 from 10 s on was 22, 30 and 26 ms, against 22, 20 and 25 ms before the fault.
 
 The minimums were checked against samples of a bulk load on ten virtual machines of four cores. Their threads waited for 0.2 to 0.85 s per second, and 0.03 s when idle. Seven machines had at most 0.13 s of steal time
 per second, two had bursts of up to 0.4 s, and one had 0.24 to 1.6 s throughout. Steal time could not be injected locally, so that delay has only a unit test.
