@@ -112,7 +112,7 @@ type queryCommand struct {
 	nodeFlags
 	dnsFlags
 	GeneratedPasswordIterations uint16         `placeholder:"N" help:"PBKDF2 iterations for generated passwords. Some drivers reject fewer than the default, 4096."`
-	EventLoop                   eventloop.Mode `default:"auto" enum:"auto,always,never" help:"When to run statements in batches, which saves CPU time and adds 1 to 4 ms: auto (under load), always or never."`
+	EventLoop                   eventloop.Mode `default:"auto" enum:"auto,always,never" help:"When to run statements in batches, which saves CPU time and adds 2 to 6 ms: auto (under load), always or never."`
 	ReadCache                   readcache.Mode `default:"auto" enum:"auto,always,never" help:"Which small databases to copy into memory: auto (those whose reads repay it), always (every one that is read, for tests) or never."`
 	DisableRowBatching          bool           `hidden:"" help:"Commit each update of a contended row by itself, to measure what batching gains."`
 }

@@ -16,9 +16,9 @@ import (
 
 const (
 	maxWorkerCount = 64
-	// A batch is sized for batchTime. Another worker starts when a whole batch waits for each, and stops when less than half a batch
-	// waits. The loop is overloaded if overloadTime waits for each, and no processor is left for another.
-	batchTime, overloadTime = 500 * time.Microsecond, 2 * time.Millisecond
+	// A batch is sized for half a round's period, and at least minBatchTime. Another worker starts when a whole batch waits for each, and
+	// stops when less than half a batch waits. The loop is overloaded if overloadTime waits for each, and no processor is left for another.
+	minBatchTime, overloadTime = 500 * time.Microsecond, 2 * time.Millisecond
 	// minTaskTime is the least estimate of a task's turn, which follows about the last taskTimeSampleCount batches.
 	minTaskTime, taskTimeSampleCount = 5 * time.Microsecond, 16
 )
@@ -102,6 +102,7 @@ func (l *loop) assignBatch(w *worker) bool {
 		l.dispatchers.moveTo(&w.batch, l.dispatchers.getLength())
 		return true
 	}
+	batchTime := max(minBatchTime, l.rounds.getPeriod()/2)
 	if l.workerCount > 1 && l.getBacklogLocked() < batchTime/2 {
 		l.stoppedWorkers, l.workerCount = append(l.stoppedWorkers, w), l.workerCount-1
 		return false

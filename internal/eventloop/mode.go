@@ -25,7 +25,8 @@ const (
 // minProcessorCount processors, and enables the loop from enablingReadRate reads per second until disablingReadRate.
 //
 // On a faster network than minSlowRoundTrip, the loop can double a statement's latency, which halves the rate of a few clients that
-// each wait for their answer. So there the reads must also come from minBusyTaskCount connections. See journal/request-rounds.md.
+// each wait for their answer. So there the reads must also come from minBusyTaskCount lasting connections, and from half as
+// many to keep it enabled. See journal/request-rounds.md.
 const (
 	minProcessorCount                   = 2
 	minSlowRoundTrip, minBusyTaskCount  = time.Millisecond, 128
@@ -37,7 +38,7 @@ const (
 // selector decides whether the loop is enabled.
 var selector struct {
 	isEnabled atomic.Bool
-	// taskCount is the number of tasks that have read in the interval intervalNumber.
+	// taskCount is the number of tasks that have read in the interval intervalNumber, and in an earlier one.
 	intervalNumber, taskCount atomic.Uint32
 
 	mutex sync.Mutex
@@ -58,8 +59,10 @@ func SetMode(mode Mode) {
 // CountRead precedes each read of the task, and reports whether it should use a Socket.
 func (t *Task) CountRead() (isEnabled bool) {
 	if number := selector.intervalNumber.Load(); t.readIntervalNumber != number {
+		if t.readIntervalNumber != 0 {
+			selector.taskCount.Add(1)
+		}
 		t.readIntervalNumber = number
-		selector.taskCount.Add(1)
 	}
 	if rand.N(readsPerSample) == 0 {
 		addReadSample(clock.System.Now())
@@ -82,7 +85,9 @@ func addReadSample(now time.Duration) {
 	case elapsed >= readRateInterval:
 		rate := float64(s.readCount) / elapsed.Seconds()
 		isBusy := rate >= enablingReadRate || rate >= disablingReadRate && s.isEnabled.Load()
-		toleratesDelay := s.taskCount.Swap(0) >= minBusyTaskCount || processLoop.rounds.getRoundTrip() >= minSlowRoundTrip
+		taskCount := s.taskCount.Swap(0)
+		hasManyTasks := taskCount >= minBusyTaskCount || taskCount >= minBusyTaskCount/2 && s.isEnabled.Load()
+		toleratesDelay := hasManyTasks || processLoop.rounds.getRoundTrip() >= minSlowRoundTrip
 		s.isEnabled.Store(isBusy && toleratesDelay && runtime.GOMAXPROCS(0) >= minProcessorCount)
 		s.readCount, s.intervalStart = 0, now
 		s.intervalNumber.Add(1)

@@ -30,14 +30,17 @@ func TestAutomaticModeFollowsLoad(t *testing.T) {
 		{"low load", 2000, 32, 4, time.Millisecond, false},
 		{"one processor", 10000, 32, 1, time.Millisecond, false},
 		{"many clients on a fast network", 10000, 1000, 4, 400 * time.Microsecond, true},
+		{"fewer clients after many", 10000, 100, 4, 400 * time.Microsecond, true},
 		{"few clients on a fast network", 10000, 32, 4, 400 * time.Microsecond, false},
+		{"more clients after few", 10000, 100, 4, 400 * time.Microsecond, false},
 	} {
 		runtime.GOMAXPROCS(step.processorCount)
 		SetRoundTrip(step.roundTrip)
 		selector.intervalStart = clock.System.Now() + time.Hour
-		selector.intervalNumber.Add(1)
+		selector.intervalNumber.Add(2)
 		for range step.taskCount {
-			task := new(Task)
+			new(Task).CountRead() // A new connection does not count.
+			task := &Task{readIntervalNumber: 1}
 			for range 10 {
 				task.CountRead()
 			}
