@@ -200,6 +200,18 @@ func TestBacklogOfStatementsSlowsSteps(t *testing.T) {
 	})
 }
 
+func TestStepsKeepTheirShareWhileYieldsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := startQueueTest(t, 1000)
+		q.addSteps("pool", 100, arrival{classKeyExchange, "10.0.0.1", 5432, ""})
+		q.hasBacklog.Store(true)
+		for yieldTime, expectedCount := range map[time.Duration]int{reservedDivisor * stepTime: 1, time.Second: int(maxRoundTime / stepTime)} {
+			time.Sleep(yieldTime)
+			require.Len(t, q.endYields(1), expectedCount)
+		}
+	})
+}
+
 func TestLongWaitGivesTooManyConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := startQueueTest(t, 1000)
@@ -255,15 +267,22 @@ func TestHTTPServerQueuesKeyExchanges(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	var hasWaited atomic.Bool
-	go func() {
-		for q.ctx.Err() == nil && !hasWaited.Load() {
+	var yielder sync.WaitGroup
+	ctx, cancel := context.WithCancel(q.ctx)
+	defer yielder.Wait()
+	defer cancel()
+	yielder.Go(func() {
+		for ctx.Err() == nil && !hasWaited.Load() {
 			time.Sleep(time.Millisecond)
 			hasWaited.Store(q.controller.queue.getLength() == 1)
 		}
-		for count := 0; count < yieldCount && hasWaited.Load(); count++ {
-			q.yields <- struct{}{}
+		for range yieldCount {
+			select {
+			case q.yields <- struct{}{}:
+			case <-ctx.Done():
+			}
 		}
-	}()
+	})
 	response, err := server.Client().Get(server.URL)
 	require.NoError(t, err)
 	defer response.Body.Close()
