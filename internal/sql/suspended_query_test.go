@@ -134,6 +134,10 @@ func TestFetchUnderAnotherRoleFailsIfTheQueryCanObserveIt(t *testing.T) {
 		require.Equal(t, "0A000", session.TryRun("FETCH items"))
 		session.Run("ROLLBACK")
 
+		session.Run("BEGIN; SET LOCAL ROLE member; SELECT open_as_owner('INSERT INTO audit VALUES (1) RETURNING id, now()')")
+		require.Equal(t, "1", session.Run("FETCH items"))
+		session.Run("ROLLBACK")
+
 		// The role may change and return, and a held cursor has no query left after its transaction.
 		session.Run("BEGIN; SET LOCAL ROLE member; DECLARE items CURSOR WITH HOLD FOR SELECT current_user, random() FROM note")
 		require.Equal(t, "member", session.Run("RESET ROLE; SET LOCAL ROLE member; FETCH items"))

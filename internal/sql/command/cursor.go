@@ -199,7 +199,7 @@ func (e *Executor) closeCursor(name string) (string, error) {
 func (h *host) OpenCursor(name string, statement *exec.Statement, fill func(addRow func([]types.Datum) error) error) (string, error) {
 	guard := exec.NewRoleGuard(h.environment, &statement.Binding)
 	return h.addRoutineCursor(name, statement.Columns, portal.Execution{RoleGuard: guard}, func(cursor *portal.Portal) error {
-		return guard.WatchRows(func() error { return cursor.Materialize(h.environment.Meter.GetMemoryAccount(), fill) })
+		return guard.WatchWrite(func() error { return cursor.Materialize(h.environment.Meter.GetMemoryAccount(), fill) })
 	})
 }
 

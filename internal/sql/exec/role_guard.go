@@ -43,15 +43,19 @@ func (g *RoleGuard) CheckRole() error {
 	return nil
 }
 
-// WatchRows runs compute, which computes rows of the query. A change of the role by the query itself counts as a new start.
-func (g *RoleGuard) WatchRows(compute func() error) error {
+// WatchWrite runs execute, which starts and completes a write. That start applies the privileges of its own tables, which do not count.
+func (g *RoleGuard) WatchWrite(execute func() error) error { return g.watchRows(execute, 1) }
+
+// watchRows runs compute, which computes rows of the query, and in which ownReadCount reads of the role do not count. A change of the
+// role by the query itself counts as a new start.
+func (g *RoleGuard) watchRows(compute func() error, ownReadCount uint64) error {
 	if err := g.CheckRole(); err != nil {
 		return err
 	}
 	environment := g.environment
 	roleOID, readCount := environment.Access.RoleOID, environment.calls.roleReadCount
 	err := compute()
-	g.observesRole = g.observesRole || !g.isImmutable && environment.calls.roleReadCount != readCount
+	g.observesRole = g.observesRole || !g.isImmutable && environment.calls.roleReadCount > readCount+ownReadCount
 	if roleOID == g.roleOID && err == nil {
 		g.roleOID = environment.Access.RoleOID
 	}

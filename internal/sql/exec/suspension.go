@@ -105,7 +105,7 @@ func (c *Cursor) resumePlan() (row []types.Datum, err error) {
 		}
 		defer restore()
 	}
-	if err := s.roleGuard.WatchRows(func() (err error) { row, err = c.computeRow(); return err }); err != nil {
+	if err := s.roleGuard.watchRows(func() (err error) { row, err = c.computeRow(); return err }, 0); err != nil {
 		return nil, err
 	}
 	return row, nil
