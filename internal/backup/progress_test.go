@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -140,5 +141,27 @@ func TestRestorableTimeIsUnknownUntilTheCheckpoint(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, hasCheckpoint, progress.RestorableTime != 0)
 		uploader.maintenance.checkpointEpoch.Store(nil)
+	}
+}
+
+func TestRestorableTimeReachesTheFirstCommitDuringAnUpload(t *testing.T) {
+	t.Parallel()
+	for _, hasFailover := range []bool{false, true} {
+		database, storeIDs := createDatabaseWithoutUploader(t)
+		database.commitRows(makeRows(8, 1, 1, "saved"))
+		recordUpload := database.prepareUpload(jobChanges, storeIDs)
+		database.timeOffset.Add(int64(3 * time.Second))
+		timeBeforeCommit := database.GetWallTime().UnixMicro()
+		unsaved := database.commitRows(makeRows(8, 2, 1, "unsaved"))
+		if hasFailover {
+			database.Restart()
+			database.server.Store(database.Server)
+		}
+		database.commitRows(makeRows(8, 3, 1, "later"))
+		recordUpload()
+		progress, err := database.uploader.Load().measureUploads([]keys.Span{keys.ClusterSpan})
+		require.NoError(t, err)
+		require.Less(t, progress.RestorableTime, unsaved.time.UnixMicro())
+		require.Equal(t, !hasFailover, progress.RestorableTime >= timeBeforeCommit-1)
 	}
 }

@@ -25,6 +25,9 @@ type backupBacklog struct {
 	// parts has the changes that this view has logged, after an inherited part. size is their sum.
 	parts []backlogPart
 	size  int
+	// parts has every change above startVersion. isLastPartRead is set once an export may end with the last part.
+	startVersion   kv.Version
+	isLastPartRead bool
 	// progressAt is the time of the last upload, or the last at which the backlog was small.
 	progressAt time.Duration
 	// waiters await the next upload.
@@ -35,6 +38,8 @@ type backupBacklog struct {
 type backlogPart struct {
 	lastVersion kv.Version
 	size        int
+	// firstTime is the lowest message.Change.Time, or zero if the part is inherited.
+	firstTime int64
 }
 
 func (b *backupBacklog) isLarge() bool { return b.size > MaxSmallBacklogSize }
@@ -47,12 +52,13 @@ func (b *backupBacklog) summarize() backlogPart {
 // addToBacklogLocked reports whether the backlog has passed a multiple of urgentBacklogSize.
 func (v *view) addToBacklogLocked(added backlogPart, now time.Duration) (isUrgent bool) {
 	backlog, previous := &v.backlog, v.backlog
-	startsPart := len(backlog.parts) == 0 || backlog.parts[len(backlog.parts)-1].size+added.size > backlogPartSize
+	startsPart := len(backlog.parts) == 0 || backlog.isLastPartRead || backlog.parts[len(backlog.parts)-1].size+added.size > backlogPartSize
 	if startsPart {
-		backlog.parts = append(backlog.parts, backlogPart{})
+		backlog.parts, backlog.isLastPartRead = append(backlog.parts, backlogPart{firstTime: added.firstTime}), false
 	}
 	last := &backlog.parts[len(backlog.parts)-1]
 	last.lastVersion, last.size, backlog.size = max(last.lastVersion, added.lastVersion), last.size+added.size, backlog.size+added.size
+	last.firstTime = min(last.firstTime, added.firstTime)
 	if !previous.isLarge() {
 		backlog.progressAt = now
 	}
@@ -60,6 +66,18 @@ func (v *view) addToBacklogLocked(added backlogPart, now time.Duration) (isUrgen
 		v.leader.server.backlog.setSize(v, backlog.size)
 	}
 	return backlog.size/urgentBacklogSize > previous.size/urgentBacklogSize
+}
+
+// findFirstTimeAbove returns a lower bound on the times of the logged changes above version, or zero if it knows none. An undecided
+// commit gets no earlier time than one of those.
+func (b *backupBacklog) findFirstTimeAbove(version kv.Version) (firstTime int64) {
+	isFound := false
+	for _, part := range b.parts {
+		if version >= b.startVersion && part.lastVersion > version && (!isFound || part.firstTime < firstTime) {
+			firstTime, isFound = part.firstTime, true
+		}
+	}
+	return firstTime
 }
 
 // recordUploadLocked removes the changes up to resolvedVersion from the backlog.

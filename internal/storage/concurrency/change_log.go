@@ -57,7 +57,7 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 		change.Time = home.dateChangeLocked(version, listener.GetWallTime().UnixMicro())
 		size := a.writer.LogChange(a.tenant.prefix, &change, pending.mutations, pending.deltas, pending.loggedCommitID)
 		home.outcomeWindow.AddChange(version, size)
-		isUrgent = home.addToBacklogLocked(backlogPart{lastVersion: version, size: size + home.measureChunksLocked(&change)}, a.now)
+		isUrgent = home.addToBacklogLocked(backlogPart{lastVersion: version, firstTime: change.Time, size: size + home.measureChunksLocked(&change)}, a.now)
 	} else {
 		change.Time, state.HasGap = time.Now().UnixMicro(), true
 	}
@@ -203,6 +203,7 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 		a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
 		state, resolved, usage = a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
 		gapVersion = a.view.gapVersion
+		a.view.backlog.isLastPartRead = a.view.backlog.isLastPartRead || !read.IgnoresState
 		return nil
 	})
 

@@ -85,6 +85,10 @@ func (v *view) getAdvancedStateLocked(advance *message.AdvanceBackup) message.Ba
 		return state
 	}
 	state.PendingVersion = max(state.PendingVersion, advance.ResolvedVersion+1)
+	if !state.HasGap {
+		// The last uploaded change can be a whole round older than the first remaining one.
+		state.PendingTime = max(state.PendingTime, v.backlog.findFirstTimeAbove(advance.ResolvedVersion))
+	}
 	if advance.ClosesGap && v.leader.server.config.Backup != nil && advance.ResolvedVersion >= v.gapVersion {
 		state.HasGap = false
 	}
