@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -11,6 +10,7 @@ import (
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/backup/manifest"
+	"github.com/baltra/baltradb/internal/changefeed"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -255,15 +255,8 @@ func (e *export) readFurtherPages(ctx context.Context) error {
 		size += measureChanges(next.Changes)
 		all.Header, all.Changes, all.ResolvedVersion, all.HasMore = next.Header, append(all.Changes, next.Changes...), next.ResolvedVersion, next.HasMore
 	}
-	for index := len(all.Changes) - 1; index > 0; index-- {
-		change := &all.Changes[index]
-		// A two-phase commit is dated at its decision, but precedes the commits that have overtaken it.
-		all.Changes[index-1].Time = min(all.Changes[index-1].Time, change.Time)
-		if change.Kind.StartsIncarnation() {
-			all.Changes, all.ResolvedVersion, all.HasMore = all.Changes[:index], change.Version-1, true
-		}
-	}
-	e.advance.ResolvedVersion, e.hasMore = all.ResolvedVersion, all.HasMore
+	page := changefeed.MakePage(e.log, all)
+	e.advance.ResolvedVersion, e.hasMore = page.ResolvedVersion, page.HasMore
 	return nil
 }
 
@@ -399,130 +392,30 @@ func (e *export) encodeSnapshots(ctx context.Context, version kv.Version) (encod
 	return encoded, err
 }
 
-func hasChangeKind(changes []message.Change, kind message.ChangeKind) bool {
-	return slices.ContainsFunc(changes, func(change message.Change) bool { return change.Kind == kind })
-}
-
 func (e *export) writeChanges(ctx context.Context, cursor kv.Version, changes []message.Change) error {
 	first, last := &changes[0], &changes[len(changes)-1]
 	extent := message.Extent{From: cursor, To: last.Version, FirstVersion: first.Version, FirstTime: first.Time, LastTime: last.Time}
-	writer := e.startExtent(extent, hasChangeKind(changes, message.ChangeSettings))
+	page := changefeed.MakePage(e.log, &kvclient.ChangePage{State: e.page.State, Changes: changes})
+	writer := e.startExtent(extent, page.HasKind(message.ChangeSettings))
 	if len(e.extents) > 1 {
 		writer.base = e.extents[0]
 	}
 	defer writer.abort()
-	if err := e.addChanges(ctx, writer, changes); err != nil {
+	if err := e.addCommits(ctx, writer, page); err != nil {
 		return err
 	}
 	e.advance.ReplayCost += extentReplayCost
 	return writer.finish(ctx)
 }
 
-// addChanges completes changes, which are in one epoch, with what other ranges than home know.
-func (e *export) addChanges(ctx context.Context, writer *extentWriter, changes []message.Change) error {
-	var remote remoteWrites
-	if hasChunks := hasChangeKind(changes, message.ChangeTwoPhase); hasChunks || e.page.State.WasSplit {
-		if err := remote.load(ctx, e.log, &changes[0], changes[len(changes)-1].Version, hasChunks, e.page.State.WasSplit); err != nil {
-			return err
+func (e *export) addCommits(ctx context.Context, writer *extentWriter, page changefeed.Page) error {
+	for index := range page.Changes {
+		if change := &page.Changes[index]; change.Kind == message.ChangeSnapshot {
+			writer.entry.snapshotChanges = append(writer.entry.snapshotChanges, change.Writes...)
 		}
 	}
-	for _, change := range changes {
-		if change.Kind == message.ChangeSnapshot {
-			writer.entry.snapshotChanges, change.Writes = append(writer.entry.snapshotChanges, change.Writes...), nil
-		}
-		addPart := func(writes []byte) error {
-			change.Writes = remote.replaceSequences(writes)
-			e.advance.ReplayCost += int64(len(writes))
-			return writer.addChange(ctx, &change)
-		}
-		err := addPart(append(slices.Clip(change.Writes), remote.takeSequenceWrites(change.Version)...))
-		change.Drops = nil
-		if err == nil {
-			err = e.visitChunks(ctx, change.Incarnation, remote.chunks[change.Version], addPart)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// visitChunks passes the writes of each chunk to visit, in order. It reads several at once, unless they hold huge rows.
-func (e *export) visitChunks(ctx context.Context, incarnation kv.Version, chunks []kvclient.VersionedPair, visit func(writes []byte) error) error {
-	const maxBatchCount, maxBatchSize = 12, 4 << 20
-	for count := 1; len(chunks) > 0; {
-		batch, err := e.log.ReadChunks(ctx, incarnation, chunks[:min(count, len(chunks))])
-		if err != nil {
-			return err
-		}
-		chunks, count = chunks[len(batch):], min(2*count, maxBatchCount)
-		for _, writes := range batch {
-			count = min(count, 1+maxBatchSize/(1+len(writes)))
-			if err := visit(writes); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// remoteWrites holds the writes of an extent that are not in the home range's log.
-//
-// A nextval outside the home range has no order with the commits. So each state of the extent gets a sequence's last value
-// before the next setval, which is beyond every value that its commits have used.
-type remoteWrites struct {
-	chunks map[kv.Version][]kvclient.VersionedPair
-	// sequences holds those values by key for the change that is being written, and sequenceWrites by their first version.
-	sequences      map[string][]byte
-	sequenceWrites map[kv.Version][]byte
-}
-
-func (r *remoteWrites) load(ctx context.Context, log kvclient.ChangeLog, first *message.Change, lastVersion kv.Version, hasChunks, hasSequences bool) error {
-	var chunks, sequences []kvclient.VersionedPair
-	var drops []keys.Span
-	_, err := log.FinishCommits(ctx, first.Incarnation, lastVersion)
-	if err == nil && hasChunks {
-		chunks, err = log.ListChunks(ctx, first.Incarnation, first.Version, lastVersion)
-	}
-	if err == nil && hasSequences {
-		if drops, err = log.FinishCommits(ctx, first.Incarnation, first.Version); err == nil {
-			sequences, err = log.ListSequences(ctx, first.Incarnation, first.Version)
-		}
-	}
-	*r = remoteWrites{chunks: map[kv.Version][]kvclient.VersionedPair{}, sequences: map[string][]byte{}, sequenceWrites: map[kv.Version][]byte{}}
-	for _, chunk := range chunks {
-		r.chunks[chunk.Version] = append(r.chunks[chunk.Version], chunk)
-	}
-	for _, sequence := range sequences {
-		if !slices.ContainsFunc(drops, func(drop keys.Span) bool { return drop.Widen().Contains(sequence.Key) }) {
-			version := max(sequence.Version, first.Version)
-			r.sequenceWrites[version] = message.AppendWrite(r.sequenceWrites[version], sequence.Key, sequence.Value)
-		}
-	}
-	return err
-}
-
-// takeSequenceWrites returns the values that start at version, and makes them current.
-func (r *remoteWrites) takeSequenceWrites(version kv.Version) []byte {
-	_ = message.VisitWrites(r.sequenceWrites[version], func(key, value []byte) error {
-		r.sequences[string(key)] = value
-		return nil
+	return page.VisitCommits(ctx, func(part *message.Change, _ bool) error {
+		e.advance.ReplayCost += int64(len(part.Writes))
+		return writer.addChange(ctx, part)
 	})
-	return r.sequenceWrites[version]
-}
-
-// replaceSequences appends the current value of each sequence that writes has.
-func (r *remoteWrites) replaceSequences(writes []byte) []byte {
-	if len(r.sequences) == 0 {
-		return writes
-	}
-	extended := slices.Clip(writes)
-	// Malformed writes stay as they are, and fail when they are read.
-	_ = message.VisitWritesAndDeltas(writes, func(key, value []byte, _ bool) error {
-		if current := r.sequences[string(key)]; current != nil && !bytes.Equal(current, value) {
-			extended = message.AppendWrite(extended, key, current)
-		}
-		return nil
-	})
-	return extended
 }

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/baltra/baltradb/internal/changefeed"
 	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
@@ -302,8 +303,11 @@ func (e *export) spoolChanges(ctx context.Context, writer *extentWriter, after k
 		return 0, err
 	}
 	for after < version {
-		page, err := e.log.ReadLoggedChanges(ctx, after)
+		page, err := changefeed.Open(e.log, e.database.id).Read(ctx, after)
 		switch {
+		case errors.Is(err, message.StatusNotFound):
+			// The name may have another database by now.
+			return 0, errSuperseded
 		case err != nil:
 			return 0, err
 		case page.Header.Incarnation != e.page.Header.Incarnation || page.State.HasGap && !e.page.State.HasGap:
@@ -314,10 +318,10 @@ func (e *export) spoolChanges(ctx context.Context, writer *extentWriter, after k
 			// A two-phase commit is undecided.
 			err = clock.SystemRuntime.Sleep(ctx, maxFlushPollDelay)
 		}
-		e.page.Header, e.page.State.WasSplit, after = page.Header, page.State.WasSplit, max(after, page.ResolvedVersion)
-		changes := slices.DeleteFunc(page.Changes, func(change message.Change) bool { return change.Version > version })
-		if len(changes) > 0 {
-			err = e.addChanges(ctx, writer, changes)
+		e.page.Header, e.page.State.WasSplit, after = page.Header, page.State.WasSplit, page.ResolvedVersion
+		page.Changes = slices.DeleteFunc(page.Changes, func(change message.Change) bool { return change.Version > version })
+		if err == nil {
+			err = e.addCommits(ctx, writer, page)
 		}
 		if err != nil {
 			return 0, err
