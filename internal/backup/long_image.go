@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/baltra/baltradb/internal/changefeed"
-	"github.com/baltra/baltradb/internal/clock"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
@@ -314,16 +313,10 @@ func (e *export) spoolChanges(ctx context.Context, writer *extentWriter, after k
 			return 0, errSuperseded
 		case writer.entry.Size > max(minSpoolLimit, page.Usage.StorageBytes):
 			return 0, fmt.Errorf("the changes during a base image of %q have %d bytes, more than the database", e.database.name, writer.entry.Size)
-		case page.ResolvedVersion <= after:
-			// A two-phase commit is undecided.
-			err = clock.SystemRuntime.Sleep(ctx, maxFlushPollDelay)
 		}
 		e.page.Header, e.page.State.WasSplit, after = page.Header, page.State.WasSplit, page.ResolvedVersion
 		page.Changes = slices.DeleteFunc(page.Changes, func(change message.Change) bool { return change.Version > version })
-		if err == nil {
-			err = e.addCommits(ctx, writer, page)
-		}
-		if err != nil {
+		if err := e.addCommits(ctx, writer, page); err != nil {
 			return 0, err
 		}
 	}

@@ -22,10 +22,11 @@ func Open(log kvclient.ChangeLog, databaseID kv.Version) Feed {
 	return Feed{log: log, databaseID: databaseID}
 }
 
-// Read returns the first commits above after, which may be none. The next call passes the page's ResolvedVersion, which is at least
-// after. The error is message.StatusTooOld if the log lacks a commit above after, and message.StatusNotFound once the database is deleted.
+// Read returns the first commits above after. If there is none, it waits for up to half a second, and may return an empty page. The next call
+// passes the page's ResolvedVersion, which is at least after. The error is message.StatusTooOld if the log lacks a commit above after, and
+// message.StatusNotFound once the database is deleted.
 func (f Feed) Read(ctx context.Context, after kv.Version) (Page, error) {
-	logged, err := f.log.ReadLoggedChanges(ctx, after)
+	logged, err := f.log.FollowChanges(ctx, after)
 	if err != nil {
 		return Page{}, err
 	} else if logged.Header.GetCreationVersion() != f.databaseID {

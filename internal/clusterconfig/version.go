@@ -56,6 +56,8 @@ const (
 	AlternateVoterVersion Version = 7
 	// NodeReportVersion adds a storage node's headroom and delays to its heartbeats.
 	NodeReportVersion Version = 7
+	// ChangeFeedVersion adds message.ReadChanges.Follows.
+	ChangeFeedVersion Version = 7
 	// LatestVersion is the highest that this binary supports, and that of a new cluster.
 	LatestVersion Version = 7
 )

@@ -5,13 +5,18 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/codec"
 	"github.com/baltra/baltradb/internal/keys"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/kv/message"
 )
+
+// changePollDelay replaces the wait at home below clusterconfig.ChangeFeedVersion.
+const changePollDelay = 50 * time.Millisecond
 
 // ChangeLog reads the change log of the database of one name, and maintains the index of its backup. Its requests cost the
 // database nothing. Failures that storage reports are returned as a message.Status.
@@ -66,6 +71,16 @@ func (l ChangeLog) ReadChanges(ctx context.Context, after kv.Version) (*ChangePa
 // ReadLoggedChanges returns the first changes above after, whatever the state of the backup.
 func (l ChangeLog) ReadLoggedChanges(ctx context.Context, after kv.Version) (*ChangePage, error) {
 	return l.readPage(ctx, &message.ReadChanges{After: after, IgnoresState: true})
+}
+
+// FollowChanges is ReadLoggedChanges that waits for a short time if there is none.
+func (l ChangeLog) FollowChanges(ctx context.Context, after kv.Version) (*ChangePage, error) {
+	follows := l.client.config.Settings.IsActive(clusterconfig.ChangeFeedVersion)
+	page, err := l.readPage(ctx, &message.ReadChanges{After: after, IgnoresState: true, Follows: follows})
+	if err == nil && !follows && len(page.Changes) == 0 && !page.HasMore {
+		err = l.client.runtime.Sleep(ctx, changePollDelay)
+	}
+	return page, err
 }
 
 // LogEmptyChange returns the version of a new change without writes.

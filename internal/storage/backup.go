@@ -37,7 +37,7 @@ func (n *node) prepareBackup(identity control.Identity) concurrency.BackupListen
 	}
 	config.Store, config.Logger = config.Store.SelectCluster(identity.ClusterID), n.logger
 	newClient := func(handle localHandler) *kvclient.Client {
-		return kvclient.New(kvclient.Config{Sender: localFirstSender{Sender: n.router, node: n, handle: handle}, HashKey: identity.HashKey})
+		return kvclient.New(kvclient.Config{Sender: localFirstSender{Sender: n.router, node: n, handle: handle}, HashKey: identity.HashKey, Settings: n.settings.Cache})
 	}
 	if n.config.hasUnstoredRollback.Swap(false) {
 		n.storeRollbackTime(time.Now())

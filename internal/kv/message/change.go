@@ -112,6 +112,8 @@ type ReadChanges struct {
 	After kv.Version
 	// IgnoresState also returns the changes that the backup has, and those after a gap. Missing ones give StatusTooOld.
 	IgnoresState bool
+	// Follows, which requires IgnoresState, waits for up to WaitTimeout if there is no change, and asks home to keep the next ones in memory.
+	Follows bool
 }
 
 // GetType implements Body.
@@ -120,6 +122,7 @@ func (*ReadChanges) GetType() Type { return TypeReadChanges }
 func (b *ReadChanges) codeFields(c *coder) {
 	codeInteger(c, 1, &b.After)
 	codeBool(c, 2, &b.IgnoresState)
+	codeBool(c, 3, &b.Follows)
 }
 
 // ReadLoggedChunks returns, from Start on, the resolved chunks with a version in [MinVersion, MaxVersion], which is within one

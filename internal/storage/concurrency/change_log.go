@@ -55,9 +55,10 @@ func (a *attempt) logChangeLocked(pending *proposal, version kv.Version) kv.Vers
 	state, change, isUrgent := home.backup, a.describeChange(pending, version), false
 	if listener != nil {
 		change.Time = home.dateChangeLocked(version, listener.GetWallTime().UnixMicro())
-		size := a.writer.LogChange(a.tenant.prefix, &change, pending.mutations, pending.deltas, pending.loggedCommitID)
-		home.outcomeWindow.AddChange(version, size)
-		isUrgent = home.addToBacklogLocked(backlogPart{lastVersion: version, firstTime: change.Time, size: size + home.measureChunksLocked(&change)}, a.now)
+		encoded := a.writer.LogChange(a.tenant.prefix, &change, pending.mutations, pending.deltas, pending.loggedCommitID)
+		home.outcomeWindow.AddChange(version, len(encoded))
+		home.addToTailLocked(version, encoded)
+		isUrgent = home.addToBacklogLocked(backlogPart{lastVersion: version, firstTime: change.Time, size: len(encoded) + home.measureChunksLocked(&change)}, a.now)
 	} else {
 		change.Time, state.HasGap = time.Now().UnixMicro(), true
 	}
@@ -197,46 +198,38 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 		return message.StatusNotFound
 	}
 	var state message.BackupState
-	var resolved, gapVersion kv.Version
+	var resolved kv.Version
 	var usage kv.Usage
-	_ = a.withLock(func() error {
+	var result kv.Result
+	isInTail := false
+	err := a.withLock(func() error {
 		a.granted = a.view.expireRegistrationsLocked(a.now, a.granted)
 		state, resolved, usage = a.view.backup, a.getResolvedVersionLocked(), a.view.getUsageLocked()
-		gapVersion = a.view.gapVersion
-		a.view.backlog.isLastPartRead = a.view.backlog.isLastPartRead || !read.IgnoresState
-		return nil
-	})
-
-	var result kv.Result
-	a.response.Version = resolved
-	pendingVersion, isLogged := state.PendingVersion, state.PendingVersion != 0 && !state.HasGap
-	if read.IgnoresState {
-		if state.HasGap && (a.server.config.Backup == nil || read.After < gapVersion) {
+		switch {
+		case !read.IgnoresState:
+			a.view.backlog.isLastPartRead = true
+			return nil
+		case state.HasGap && (a.server.config.Backup == nil || read.After < a.view.gapVersion):
 			return message.StatusTooOld
+		case !read.Follows:
+			return nil
 		}
-		pendingVersion, isLogged = read.After+1, true
-	}
-	// A forced recovery makes the version clock skip many epochs.
-	a.view.leader.mutex.Lock()
-	firstVersion := a.view.leader.watermarks.SkipUnwrittenEpochs(pendingVersion)
-	a.view.leader.mutex.Unlock()
-	if start := max(firstVersion, read.After+1); isLogged && start <= resolved {
-		// A continued read stays in the epoch of its first page.
-		end := min(resolved, mvcc.GetEpochEnd(max(firstVersion, read.After)))
-		changes, end, err := a.reader.ReadChanges(a.tenant.prefix, start, end)
-		if err != nil {
+		if err := a.followLogLocked(read.After, resolved); err != nil {
 			return err
 		}
-		if !errors.Is(a.reader.Close(), message.StatusTooOld) {
-			result.Pairs, a.response.Version = changes, end
-		} else if read.IgnoresState {
-			return message.StatusTooOld
-		} else {
-			state.HasGap = true
-			a.selectIncarnation(a.header.Incarnation)
+		// A page is within one epoch.
+		a.response.Version = resolved
+		if resolved <= mvcc.GetEpochEnd(read.After+1) {
+			result.Pairs, isInTail = a.view.tail.readChanges(read.After, resolved)
 		}
+		return nil
+	})
+	if err == nil && !isInTail {
+		result.Pairs, err = a.readStoredChanges(read, &state, resolved)
 	}
-	if a.view.leader.isStopped.Load() {
+	if err != nil {
+		return err
+	} else if a.view.leader.isStopped.Load() {
 		return errNotLeader
 	} else if a.response.Version < resolved {
 		result.Resume = []byte{1}
@@ -245,6 +238,40 @@ func (a *attempt) readChanges(read *message.ReadChanges) error {
 	details.Databases, details.BackupState = []kv.DatabaseInfo{{Header: *a.header, Usage: usage}}, state.Append(nil)
 	a.response.Results = append(a.response.Results, result)
 	return nil
+}
+
+// readStoredChanges sets the response's version to the end of the page, and state.HasGap if the backup's changes have expired.
+func (a *attempt) readStoredChanges(read *message.ReadChanges, state *message.BackupState, resolved kv.Version) ([]kv.Pair, error) {
+	if !a.isLarge {
+		return nil, errNeedsSlot
+	}
+	a.response.Version = resolved
+	pendingVersion, isLogged := state.PendingVersion, state.PendingVersion != 0 && !state.HasGap
+	if read.IgnoresState {
+		pendingVersion, isLogged = read.After+1, true
+	}
+	// A forced recovery makes the version clock skip many epochs.
+	a.view.leader.mutex.Lock()
+	firstVersion := a.view.leader.watermarks.SkipUnwrittenEpochs(pendingVersion)
+	a.view.leader.mutex.Unlock()
+	start := max(firstVersion, read.After+1)
+	if !isLogged || start > resolved {
+		return nil, nil
+	}
+	// A continued read stays in the epoch of its first page.
+	changes, end, err := a.reader.ReadChanges(a.tenant.prefix, start, min(resolved, mvcc.GetEpochEnd(max(firstVersion, read.After))))
+	switch {
+	case err != nil:
+		return nil, err
+	case !errors.Is(a.reader.Close(), message.StatusTooOld):
+		a.response.Version = end
+		return changes, nil
+	case read.IgnoresState:
+		return nil, message.StatusTooOld
+	}
+	state.HasGap = true
+	a.selectIncarnation(a.header.Incarnation)
+	return nil, nil
 }
 
 func (a *attempt) readLoggedChunks(read *message.ReadLoggedChunks) error {

@@ -80,11 +80,16 @@ func (o *operation) start() {
 	if o.request.Locker != nil {
 		o.footprint.spanCount += len(o.request.Locker.Locks)
 	}
-	o.isLarge = o.hasTrait(isBulk) || o.hasFlag(message.FlagLarge) || o.footprint.getKeyCount() > invariants.VaryValue("maxInlineKeyCount", maxInlineKeyCount, 2) ||
+	o.isLarge = o.hasTrait(isBulk) && !o.followsLog() || o.hasFlag(message.FlagLarge) || o.footprint.getKeyCount() > invariants.VaryValue("maxInlineKeyCount", maxInlineKeyCount, 2) ||
 		o.memorySize > maxInlineRequestSize || !o.tenant.share.HasInlineCredit(o.arrivedAt) && o.isMultiRowRead()
 	if !o.queueIfSaturated() {
 		o.startEvaluation()
 	}
+}
+
+func (o *operation) followsLog() bool {
+	read, isRead := o.request.Body.(*message.ReadChanges)
+	return isRead && read.Follows
 }
 
 func (o *operation) isMultiRowRead() bool {
@@ -113,7 +118,7 @@ func (o *operation) run() {
 		o.server.config.Scheduler.ContinueShortWork(func() { o.evaluate(nil) })
 	case o.hasTrait(isWrite) && !o.hasTrait(skipsLatch):
 		o.tenant.enqueueWrite(o)
-	case o.request.GetType() == message.TypeReadChanges:
+	case o.request.GetType() == message.TypeReadChanges && o.isLarge:
 		// With each database's own unused share, a backlog of uploads would go ahead of all other work.
 		o.server.config.Scheduler.SubmitPaced(&o.server.backgroundShare, o.evaluate)
 	case o.hasTrait(isExportRead):

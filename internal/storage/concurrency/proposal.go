@@ -332,7 +332,7 @@ func (p *proposal) updateView(isApplied bool) (granted []*operation) {
 	if p.changesHeader {
 		granted = current.liftHeaderBarrierLocked(granted)
 	}
-	return p.waiters.drainInto(granted)
+	return current.wakeFollowersLocked(p.waiters.drainInto(granted))
 }
 
 func (v *view) liftHeaderBarrierLocked(granted []*operation) []*operation {

@@ -109,6 +109,7 @@ type Server struct {
 
 	tasks         taskQueue
 	throttles     throttleList
+	tails         tailTable
 	streams       streamTable
 	requestMemory requestMemory
 }
@@ -129,6 +130,7 @@ func NewServer(config Config) (*Server, error) {
 	}
 	server := &Server{config: config, history: history, cache: mvcc.NewCache(cmp.Or(config.RowCacheSize, 256<<20)), tenants: map[string]*tenant{}}
 	server.freezes, server.backlog.sizes = map[kv.RangeID]*lockFreeze{}, map[*view]int{}
+	server.tails.views = map[*view]bool{}
 	server.scanCache = mvcc.NewScanCache(cmp.Or(config.ScanCacheSize, 256<<20))
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.workers = workerpool.New(server.ctx.Done())

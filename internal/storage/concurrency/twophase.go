@@ -59,7 +59,7 @@ func (v *view) removeRegistrationLocked(ended *registration, granted []*operatio
 	if ended.ownsHeaderBarrier {
 		granted = v.liftHeaderBarrierLocked(granted)
 	}
-	return ended.waiters.drainInto(granted)
+	return v.wakeFollowersLocked(ended.waiters.drainInto(granted))
 }
 
 // expireRegistrationsLocked aborts the commits of dead coordinators.

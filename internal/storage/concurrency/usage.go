@@ -199,6 +199,7 @@ func (s *Server) maintain() {
 	if isOpen {
 		s.throttles.removeExpired(s.config.Clock.Now())
 		s.maintainStreams(s.config.Clock.Now())
+		s.endIdleTails(s.config.Clock.Now())
 		s.maintainTenants(s.listTenants())
 	}
 }

@@ -61,6 +61,8 @@ type view struct {
 	// gapVersion is an upper bound on the versions of message.MarkBackupGap and of unlogged changes. An earlier image closes no gap.
 	gapVersion kv.Version
 	backlog    backupBacklog
+	// tail is nil unless a reader follows the change log.
+	tail *logTail
 	// advanceCount is the number of proposals of message.AdvanceBackup.
 	advanceCount atomic.Int64
 	// durableUsage is a usage that is known to be applied.

@@ -35,8 +35,8 @@ func splitChangeKey(clusterKey, databasePrefix []byte) (version kv.Version, enco
 }
 
 // LogChange logs change with the writes among mutations. deltas is nil, or has the result of MakeLoggedDelta for each. Unless id is
-// zero, the change takes the place of SetOutcome, at the same cost.
-func (w *Writer) LogChange(databasePrefix []byte, change *message.Change, mutations []message.Mutation, deltas [][]byte, id message.CommitID) (encodedSize int) {
+// zero, the change takes the place of SetOutcome, at the same cost. The result is valid until the next write.
+func (w *Writer) LogChange(databasePrefix []byte, change *message.Change, mutations []message.Mutation, deltas [][]byte, id message.CommitID) (encoded []byte) {
 	space := keys.MakeHistorySpace(keys.ChangeHistory, getEpoch(change.Version))
 	w.storedKey = appendChangeKey(space.AppendKey(w.storedKey[:0], nil), databasePrefix, change.Version)
 	if id != (message.CommitID{}) {
@@ -52,7 +52,7 @@ func (w *Writer) LogChange(databasePrefix []byte, change *message.Change, mutati
 		}
 	}
 	_ = w.historyBatch.Set(w.storedKey, w.value, nil)
-	return len(w.value)
+	return w.value
 }
 
 // LogChunk logs the resolution of intents at version. Unless keepsWrites is set, it logs only that writes are missing.

@@ -45,7 +45,7 @@ func TestResendFindsEveryOutcomeThatTheWindowAdmits(t *testing.T) {
 		if random.IntN(300) == 0 {
 			change.Writes = make([]byte, random.IntN(600<<10))
 		}
-		window.AddChange(version, writer.LogChange(prefix, change, nil, nil, id))
+		window.AddChange(version, len(writer.LogChange(prefix, change, nil, nil, id)))
 		changes.watermarks.Add(version)
 		versions = append(versions, version)
 	}
