@@ -50,6 +50,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [One backpressure rule for the backup](backup-lag.md)
 - [A fixed limit on the backup's backlog](backup-backlog-limit.md)
 - [The uploader's throughput rises with its backlog](backup-throughput.md)
+- [One change feed](change-feed.md)
 - [The backup store as a replicated setting](backup-store-setting.md)
 - [Loading a state: restores, clones and templates](restore.md)
 

@@ -43,6 +43,21 @@ The machine was busy, so the rates of loading are not comparable with the inheri
 
 The changes of this decision were measured only together.
 
+With 160 loaders on one saturated core, 60 ms per PUT, and 6% of 2,500 databases at log-normal sizes, the worst lag was 7.9 s. A like setup of 3,000 databases was then restored into an empty cluster:
+all 1,561,992 rows had the same count and hash sum per table.
+
+A part of that lag was only reported. After an upload, the pending time fell back to the last uploaded change, up to a round before the first remaining one. It now comes from the backlog's parts, which end at each read.
+The setup of 3,000 had that change, and at most 3.2 s. Both were sampled every 4 s, which is the period of the rounds, so the samples may miss the peak.
+
+20,000 inserts/s into one database beside 1,000 operations/s of neighbors, with three replicas and 60 ms per PUT, in three alternating runs of 40 s on 32 quiet cores:
+
+| | p99 of each 10 s after the first, ms | p99 of the worst second in the first 10 s, ms |
+| --- | --- | --- |
+| d740829d, with the forecast | 9.7 to 14.7 | 27, 367, 344 |
+| With the limit and this decision, and the other changes up to then | 8.4 to 22.5 | 32, 30, 36 |
+
+That run did not reproduce the inherited p99 of 1 s, probably because its rows are smaller: it uploaded about 2 MB/s. The later commit was worse from 10 to 20 s in all three runs, at 15 to 23 ms against 10 to 15. The cause was not examined.
+
 ## Wrong guesses
 
 - Keeping a batch open while jobs were queued cured the collapse, but made a required upload wait for a whole round. With the overlap, an urgent job can close its batch at once again.
