@@ -19,7 +19,40 @@ any `GRANT` to another role, and no warning about the collation.
 
 None of the rejected options was built.
 
+## Differences and live writers
+
+The first version printed its differences and continued, tried only the schema in a dry run, and told the operator to stop the writers.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Dry run | The whole import, into a temporary database | The schema alone misses oversized keys, the storage limit, and computed values. |
+| Choice of the collation | The source sorts 85 probes, and the closest order wins. Then it sorts each text column, and the import compares neighbors. | The locale's name: `en_US.UTF-8` is code point order under musl. The probes alone miss the differences of [the weights](linguistic-collations.md). |
+| Function bodies | Creating each function again with `check_function_bodies`, and looking up the built-in names in its text | The first alone was tried. Validation accepts what is merely unsupported, so it missed a cast to `point`. |
+| Stopping writers | `default_transaction_read_only` for the database, then ending its sessions | Table locks end with the import, and the writers that waited then commit to the old source. `CONNECTION LIMIT 0` also stops reads. Triggers change the source's schema. |
+| Sessions that are starting | `pg_locks` is read before `pg_stat_activity` | A session can have read the old settings before it appears in the second. |
+| Detecting a change | Equal transaction snapshots, or else all checksums in a new snapshot, with the `xmin` of the catalogs' rows | The statistics counters lag. The WAL position moves with every other database of the server. |
+| `--allow=all` | It omits the two kinds that lose writes | An operator who accepts a missing password has not accepted that. |
+
+One run imported 200 `en_US.UTF-8` databases, 20 with writers. It killed the import three times, and then a storage node and a query node.
+Each copy had its source's rows in its source's order, with all 8,898 acknowledged inserts.
+
 ## Measurements
+
+The manual has the current figures. Of the cluster's CPU time, the storage node that was profiled spent about 21% on flushes and compactions, and 12% on the reads of foreign keys and the verification. No single function stood out.
+The target of 50 databases per second has not been measured: it needs about 28 cores in all.
+
+A neighbor ran 200 reads and updates per second, on a cluster with two cores. The source, the import and the neighbor's client shared a third.
+
+| Import | Databases per second | Neighbor's p99, ms |
+| --- | --- | --- |
+| None, three runs | | 6.3, 2.4, 6.9 |
+| 1, 4 and 16 jobs, one run each | About 2.7, 3.6, 2.9 | 13, 28, 51 |
+| 4 jobs, transactions of 1 MiB, three alternating runs | 2.8, 2.8, 2.7 | 40, 38, 34 |
+| The same with 128 KiB | 2.7, 2.9, 2.6 | 32, 30, 38 |
+
+So the neighbors do not keep their p99 on saturated nodes, and smaller transactions do not help. `--max-rate` lets the operator leave them room.
+
+### The first version
 
 PostgreSQL, five nodes and the import shared two cores, on a machine with a load average above 200.
 
@@ -27,8 +60,6 @@ PostgreSQL, five nodes and the import shared two cores, on a machine with a load
 | --- | --- | --- |
 | 200 databases of 3 tables and 220 rows, three runs | 22.8, 23.4 and 21.0 s: 9 per second | 37 ms per database, of which about 21 ms is pg_dump |
 | pgbench at scale 20: 2,000,220 rows with foreign keys, one run | 21.3 s | 0.9 s |
-
-At 37 ms, the target of 50 databases/s needs two cores for the client. It has not been measured with separate servers.
 
 ## Wrong guess
 

@@ -28,6 +28,7 @@ type importCommand struct {
 	Manifest         string          `placeholder:"FILE" help:"Import many databases. Each line has a name and a connection URI."`
 	StateFile        string          `placeholder:"FILE" help:"Progress and new connection URIs; a repeated command resumes from it. Default: the name or the manifest's base name, with .import.jsonl."`
 	Jobs             int             `default:"16" help:"Databases that are copied at once. Each uses two connections to its source."`
+	MaxRate          byteSize        `placeholder:"SIZE" help:"Most bytes of rows per second, over all databases. Default: no limit."`
 	DryRun           bool            `help:"Report what would fail or differ. It copies into a temporary database, and leaves the source unchanged."`
 	FreezeSource     bool            `help:"Make the source read-only and end its sessions, so that no write is lost. It stays read-only unless its import fails."`
 	Allow            []pgimport.Kind `placeholder:"KIND" help:"Accept these kinds of differences. The kind all stands for those that lose no write."`
@@ -101,6 +102,9 @@ func (c *importCommand) Run(ctx context.Context, client *adminapi.Client) error 
 		Settings: c.makeSettings(), DumpProgram: c.PgDump, ExcludedExtensions: c.ExcludeExtension, AllowedKinds: c.Allow,
 		FreezesSource: c.FreezeSource, IsDryRun: c.DryRun, RechecksSource: c.Recheck,
 	}}
+	if c.MaxRate > 0 {
+		importer.LimitRate(int64(c.MaxRate))
+	}
 	if importer.StateFile, err = pgimport.OpenStateFile(cmp.Or(c.StateFile, cmp.Or(c.Name, filepath.Base(c.Manifest))+".import.jsonl")); err != nil {
 		return err
 	}

@@ -48,7 +48,7 @@ type Options struct {
 // An Importer runs jobs. It is safe for concurrent use with distinct names.
 type Importer struct {
 	Options
-	Progress
+	CopyMeter
 	Client    *adminapi.Client
 	StateFile *StateFile
 }

@@ -157,7 +157,7 @@ func (l *loader) loadRows(ctx context.Context) error {
 	var failures []error
 	for index, table := range l.source.Tables {
 		var err error
-		if checksums[index], err = table.copyRows(ctx, l.source.connection, l.target, &l.Progress); err != nil {
+		if checksums[index], err = table.copyRows(ctx, l.source.connection, l.target, &l.CopyMeter); err != nil {
 			// A dry run lists each table that the target rejects.
 			failures = append(failures, fmt.Errorf("copying %s: %w", table.Name, err))
 			if !l.IsDryRun || isTransient(err) || l.source.connection.TxStatus() != 'T' {

@@ -5,6 +5,8 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
@@ -98,4 +100,14 @@ func TestOrderIsChosenByBehavior(t *testing.T) {
 		require.Equal(t, expected, order)
 		require.Empty(t, inversion)
 	}
+}
+
+func TestRateLimitCoversBatchesAboveTheBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var meter CopyMeter
+		meter.LimitRate(copyBatchSize)
+		start := time.Now()
+		require.NoError(t, meter.waitForRate(t.Context(), 5*copyBatchSize/2))
+		require.Equal(t, 1500*time.Millisecond, time.Since(start))
+	})
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/time/rate"
 )
 
 // copyBatchSize bounds the input of one transaction in the target.
@@ -38,11 +39,26 @@ func (t table) exportRows(ctx context.Context, connection *pgconn.PgConn, writer
 	return err
 }
 
-// Progress counts what the target has committed, also in failed attempts.
-type Progress struct{ CopiedRowCount, CopiedSize atomic.Int64 }
+// A CopyMeter paces and counts the rows that all jobs send to the cluster, also in failed attempts.
+type CopyMeter struct {
+	CopiedRowCount, CopiedSize atomic.Int64
+	limiter                    *rate.Limiter // Nil without a limit.
+}
+
+// LimitRate precedes all jobs.
+func (m *CopyMeter) LimitRate(bytesPerSecond int64) {
+	m.limiter = rate.NewLimiter(rate.Limit(bytesPerSecond), copyBatchSize)
+}
+
+func (m *CopyMeter) waitForRate(ctx context.Context, size int) (err error) {
+	for ; m.limiter != nil && size > 0 && err == nil; size -= copyBatchSize {
+		err = m.limiter.WaitN(ctx, min(size, copyBatchSize))
+	}
+	return err
+}
 
 // copyRows returns the checksum of the source's rows. If the target rejects one, source stays usable.
-func (t table) copyRows(ctx context.Context, source, target *pgconn.PgConn, progress *Progress) (sum checksum, _ error) {
+func (t table) copyRows(ctx context.Context, source, target *pgconn.PgConn, meter *CopyMeter) (sum checksum, _ error) {
 	statement := "COPY " + t.Name + " FROM STDIN"
 	if t.Columns != "" {
 		statement = "COPY " + t.Name + " (" + t.Columns + ") FROM STDIN"
@@ -50,10 +66,13 @@ func (t table) copyRows(ctx context.Context, source, target *pgconn.PgConn, prog
 	var batch bytes.Buffer
 	flushBatch := func() error {
 		size := batch.Len()
+		if err := meter.waitForRate(ctx, size); err != nil {
+			return err
+		}
 		tag, err := target.CopyFrom(ctx, &batch, statement)
 		if err == nil {
-			progress.CopiedRowCount.Add(tag.RowsAffected())
-			progress.CopiedSize.Add(int64(size))
+			meter.CopiedRowCount.Add(tag.RowsAffected())
+			meter.CopiedSize.Add(int64(size))
 		}
 		return err
 	}
