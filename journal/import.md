@@ -26,7 +26,7 @@ The first version printed its differences and continued, tried only the schema i
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | Dry run | The whole import, into a temporary database | The schema alone misses oversized keys, the storage limit, and computed values. |
-| Choice of the collation | The source sorts 85 probes, and the closest order wins. Then it sorts each text column, and the import compares neighbors. | The locale's name: `en_US.UTF-8` is code point order under musl. The probes alone miss the differences of [the weights](linguistic-collations.md). |
+| Choice of the collation | The source sorts 81 probes, and the closest order wins. Then it sorts each text column, and the import compares neighbors. | The locale's name: `en_US.UTF-8` is code point order under musl. The probes alone miss the differences of [the weights](linguistic-collations.md). |
 | Function bodies | Creating each function again with `check_function_bodies`, and looking up the built-in names in its text | The first alone was tried. Validation accepts what is merely unsupported, so it missed a cast to `point`. |
 | Stopping writers | `default_transaction_read_only` for the database, then ending its sessions | Table locks end with the import, and the writers that waited then commit to the old source. `CONNECTION LIMIT 0` also stops reads. Triggers change the source's schema. |
 | Sessions that are starting | `pg_locks` is read before `pg_stat_activity` | A session can have read the old settings before it appears in the second. |
