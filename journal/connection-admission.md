@@ -112,11 +112,16 @@ An app that connects for each query got a fifth of its peak rate at twice the ca
 | --- | --- |
 | Logins always precede key exchanges, three to one. The class of frequent logins is deleted. | It wasted seven of eight key exchanges of such an app. |
 | For every other admission, the number of open connections with the same name, up to 16, is added to the rank. | After a stall all pools are equally rare, so a database's first connection ranked like another's tenth. A connection without a name counts as 16. Adding it always was a mistake: when 2,500 idle databases connected at once, the growth of the neighbors' pools waited behind all of them, for a p99 of 3.2 s in that second, against 0.8 s before and 0.9 s now (one run each, on a busy host). |
-| Steps get a fifth of the processors, counted at 350 µs each, however long the yields take. | With up to six yields for each step, a saturated node of two cores made about 230 logins a second, and requests waited for seconds on their pools' new connections. In one run each of a paused primary at 7,000 statements/s on a busy host, 6,015 pooled statements failed on 83917fea, 4,053 with the other changes, and none with this one too. |
 | SQL connections that wait for a key exchange can use the room of missing sessions. | They are about to become those sessions. Raising the limit for all was not built: a connection that has started its handshake can hold over 64 KiB and a goroutine. |
 | An eviction ends the connection's waits, and its owner reports `53300`. | It closed the socket under the owner. The socket is still closed after 1 s if the owner has not done that. |
 | A full node replaces an idle session of a larger pool. | A reserve for first connections only moves the limit: enough databases with one idle connection fill it. The longest idle of 256 is chosen, because node-postgres closes its own after 10 s, and throws if the server does. |
 | A login's cost survives the refusal of its first statement. | A pool that reconnects after each `53400` paid nothing. While all statements are refused it is still only delayed: 20 logins a second cost 160 RU, which would keep a smaller budget in debt for ever. |
+
+**A reserve for steps was committed as a9bb5547 and removed.** With up to six yields for each step, a saturated node of two cores makes about 230 logins a second, and requests wait for seconds on their pools' new connections.
+The reserve admitted one step for each 350 µs of a fifth of the processors' time, however long the yields took. In one run each of a paused primary at 7,000 statements/s on a busy host, 6,015 pooled statements failed on 83917fea,
+4,053 with the changes above, and none with the reserve too. But a step that costs more than assumed lengthens the yields, which admits more steps, of ever worse ranks. With an RSA key of 8,192 bits
+(`containment/forged_proxy_headers_outrank_trusted_proxy`), 3 to 7 of about 20 neighbors failed in each of three runs, and none in four runs without it. Leaving out the first yield did not help.
+A reserve has to be charged the steps' measured time, as in [the one scheduler](one-scheduler.md).
 
 **Not every refusal can have an SQLSTATE.** It has to follow the key exchange. If that is a share *h* of a connection's cost, answering everything at twice the capacity leaves a goodput of (1 − 2*h*) / (1 − *h*),
 which is zero at the *h* of about a half in the profile above. An `ErrorResponse` in reply to `SSLRequest` would come before the server name is known, so it could not spare the neighbors. A connection that is refused

@@ -77,7 +77,7 @@ Each step replaces a mechanism and can be measured by itself. Only the optional 
 | 2 | `eventloop.Task` gets an account, and `loop.ready` becomes the queue. `assignBatch` already holds the mutex and sizes a batch by time; it charges the previous batch from the clock readings that `worker.run` takes anyway. Dispatchers stay ahead. While less than one batch waits, tasks skip the queue and only add to their service, so an unloaded node pays one addition. | `IsLoopOverloaded` |
 | 3 | Tasks that a round releases keep their place in `startRoundIfDue`: they have been charged, and only write a request. Their replies enter the short lane at its front. A task that starts a transaction carries its arrival time, and the queue sheds it by a flag that `checkBudget` reads. | The gate, its probe, `WaitForTurn`, `WaitForLaterTurn`, `waitBeforeParsing` and `waitBeforeBinding` on query nodes |
 | 4 | Long work stays on its own goroutine, because it locks its thread for the watchdog and may block. It queues a *grant* in the long lane. A worker that takes one wakes that goroutine and stops, and the end of the slice starts a worker again, so workers and grants together never exceed the processors. One processor is kept from grants only while some holder has overrun its slice. | The slots' queue, both credits, the full slot queue |
-| 5 | A key exchange is a grant of the node's account. The loop must then be on at any load, or a quiet node needs the path of step 6. | `stepQueue.dispatch`, its yield counts, `HasBacklog`, `PaceListener` |
+| 5 | A key exchange is a grant of the node's account, which is charged its measured time. The loop must then be on at any load, or a quiet node needs the path of step 6. | `stepQueue.dispatch`, its yield counts, `HasBacklog`, `PaceListener` |
 | 6 | A storage node has no loop. It runs short requests inline while its probe finds the processors free, and otherwise queues them as grants in the same structure, with today's dispatcher. Exports, scrubbing and reclamation use the node's account. | The gate's own accounts, `inlineCredit` |
 | 7 | The processor count follows the queue's backlog. | The saturation and slot flags |
 

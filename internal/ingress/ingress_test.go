@@ -200,18 +200,6 @@ func TestBacklogOfStatementsSlowsSteps(t *testing.T) {
 	})
 }
 
-func TestStepsKeepTheirShareWhileYieldsAreSlow(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		q := startQueueTest(t, 1000)
-		q.addSteps("pool", 100, arrival{classKeyExchange, "10.0.0.1", 5432, ""})
-		q.hasBacklog.Store(true)
-		for yieldTime, expectedCount := range map[time.Duration]int{reservedDivisor * stepTime: 1, time.Second: int(maxRoundTime / stepTime)} {
-			time.Sleep(yieldTime)
-			require.Len(t, q.endYields(1), expectedCount)
-		}
-	})
-}
-
 func TestLongWaitGivesTooManyConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := startQueueTest(t, 1000)
@@ -267,22 +255,15 @@ func TestHTTPServerQueuesKeyExchanges(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	var hasWaited atomic.Bool
-	var yielder sync.WaitGroup
-	ctx, cancel := context.WithCancel(q.ctx)
-	defer yielder.Wait()
-	defer cancel()
-	yielder.Go(func() {
-		for ctx.Err() == nil && !hasWaited.Load() {
+	go func() {
+		for q.ctx.Err() == nil && !hasWaited.Load() {
 			time.Sleep(time.Millisecond)
 			hasWaited.Store(q.controller.queue.getLength() == 1)
 		}
-		for range yieldCount {
-			select {
-			case q.yields <- struct{}{}:
-			case <-ctx.Done():
-			}
+		for count := 0; count < yieldCount && hasWaited.Load(); count++ {
+			q.yields <- struct{}{}
 		}
-	})
+	}()
 	response, err := server.Client().Get(server.URL)
 	require.NoError(t, err)
 	defer response.Body.Close()

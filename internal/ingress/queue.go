@@ -26,8 +26,6 @@ const (
 	// A round yields yieldCount times before it admits steps. An admitted step runs ahead of the goroutines that the last yield has
 	// woken, so one would not do. While statements have a backlog, more connections are of little use, and it is backlogYieldCount.
 	yieldCount, backlogYieldCount = 3, 6
-	// However long the yields take, steps of about stepTime get 1/reservedDivisor of the processors, in rounds of up to maxRoundTime.
-	stepTime, reservedDivisor, maxRoundTime = 350 * time.Microsecond, 5, time.Millisecond
 )
 
 // preferredClasses lists the first class that consecutive admissions consider, so that no class starves.
@@ -134,7 +132,10 @@ func (q *stepQueue) enqueue(added *step, values attributes) bool {
 // dispatch runs until a round finds no step.
 func (q *stepQueue) dispatch() {
 	for {
-		for admittedCount, maxCount := 0, q.waitForRound(); admittedCount < maxCount; {
+		for count := 0; count < yieldCount || count < backlogYieldCount && q.processors.HasBacklog(); count++ {
+			q.processors.Yield()
+		}
+		for admittedCount := 0; admittedCount < (q.processors.GetProcessorCount()+1)/2; {
 			next := q.takeNext(admittedCount == 0)
 			if next == nil && admittedCount == 0 {
 				return
@@ -149,17 +150,6 @@ func (q *stepQueue) dispatch() {
 			}
 		}
 	}
-}
-
-// waitForRound lets statements run, and returns how many steps may follow.
-func (q *stepQueue) waitForRound() (stepCount int) {
-	startTime, processorCount := clock.System.Now(), q.processors.GetProcessorCount()
-	minStepCount := (processorCount + 1) / 2
-	for count := 0; stepCount < minStepCount && (count < yieldCount || count < backlogYieldCount && q.processors.HasBacklog()); count++ {
-		q.processors.Yield()
-		stepCount = int(min((clock.System.Now()-startTime)/reservedDivisor, maxRoundTime) * time.Duration(processorCount) / stepTime)
-	}
-	return max(stepCount, minStepCount)
 }
 
 // takeNext returns nil if no step waits. With stopsIfEmpty, the dispatcher must then return.
