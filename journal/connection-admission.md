@@ -117,6 +117,8 @@ An app that connects for each query got a fifth of its peak rate at twice the ca
 | A full node replaces an idle session of a larger pool. | A reserve for first connections only moves the limit: enough databases with one idle connection fill it. The longest idle of 256 is chosen, because node-postgres closes its own after 10 s, and throws if the server does. |
 | A login's cost survives the refusal of its first statement. | A pool that reconnects after each `53400` paid nothing. While all statements are refused it is still only delayed: 20 logins a second cost 160 RU, which would keep a smaller budget in debt for ever. |
 
+In single runs on a busy host, that app completed 848 queries/s against 176, and none of 670 first queries failed on the full node. One pooled neighbor then got `57P05`, so only a first connection may now replace one that was used in the last 15 s.
+
 **A reserve for steps was committed as a9bb5547 and removed.** With up to six yields for each step, a saturated node of two cores makes about 230 logins a second, and requests wait for seconds on their pools' new connections.
 The reserve admitted one step for each 350 µs of a fifth of the processors' time, however long the yields took. In one run each of a paused primary at 7,000 statements/s on a busy host, 6,015 pooled statements failed on 83917fea,
 4,053 with the changes above, and none with the reserve too. But a step that costs more than assumed lengthens the yields, which admits more steps, of ever worse ranks. With an RSA key of 8,192 bits

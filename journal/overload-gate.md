@@ -74,7 +74,8 @@ into the clients' pools, where it has no bound.
 
 ## Refusals below the capacity
 
-On a fleet whose machines were 40% idle, 0.005% of the app mix got `53000`, and 0.28% in the warm-up (inherited). The messages were not recorded, so the cause is from reading the code and from a reproduction.
+On a fleet whose machines were 40% idle, 0.005% of the app mix got `53000`, and 0.28% in the warm-up (inherited). The messages were not recorded, so the cause below is from reading the code, and is not confirmed.
+Pausing a primary for 250 of every 400 ms, at 5,000 statements/s on a busy host, decided nothing: with either rule, one run refused no statement during the pauses, and the other overloaded the query node.
 
 The gate opens only after a round without any waiter. At a steady load, or beside one viral database, it can stay closed for long without a backlog, and 300 ms of that counted as overload.
 From then on, a storage node shed every request that had waited for 50 ms and 16 rounds. A machine that loses its processors for a moment has such a backlog in its sockets, and the fleet's storage threads waited for a core as long as they ran.

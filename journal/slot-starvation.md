@@ -18,6 +18,9 @@ less than a slice per grant and always have a waiter, so they fell behind `virtu
 | A quarter of the slot time for the tenant that has waited longest | One tenant with long slices among nine with short ones got 16% of the slot in place of 10%. It is always the one that has waited longest. |
 | **An overdue tenant goes first** | Kept. That tenant gets 10%, and the report takes 5 ms. |
 
+On a host that took up to half of the processors' time, a real node's reports had a p99 of 5 s with 7 of 297 failed. With the first fix it was 2.4 s, and with all of them 0.3 and 1.5 s, without a failure.
+One more run, with the least CPU time, had 7 timeouts in logins. These are single runs, and the worst seconds are those in which the 50 apps open their 500 connections.
+
 ## Decision
 
 - `virtualTime` follows the least-served waiter, so it cannot outrun a backlog. While a slot is free it follows the clock, so that service from a quiet period does not count later.
