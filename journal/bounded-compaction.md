@@ -54,3 +54,14 @@ compaction. The default of 1,000 open files was the real limit. It is now one pe
 
 A node counted as quiet with up to three flushes in 45 s, which is about 100 MB, and so also at the fleet's load. It then flushed every 45 s and compacted by hand. Such a flush adds a sublevel of 4 to 5 MB, and four
 of them rewrite 50 to 110 MB of the base level (inherited). A node is now quiet only below an eighth of a memtable in 45 s. At that rate Pebble compacts level 0 by itself at least every 24 minutes.
+
+Three clusters of one storage node and 150 MB ran the app mix at 6,000 operations/s for 360 s, once and at the same time. They overloaded their five cores, and up to 0.3% of the operations timed out, so the latencies say nothing.
+
+| Variant | Flushes | Bytes that compactions wrote, MB | CPU µs per operation |
+| --- | --- | --- | --- |
+| Quiet whenever it is called, as before at this load | 11 | 445 | 188 |
+| **Quiet by written bytes** | 7 | 262 | 183 |
+| And memtables of 128 MiB, with a fourfold delay of the flush for range tombstones | 3 | 74 | 178 |
+
+The larger memtable was not adopted. It had hardly begun its cycle of compactions, so the last row overstates its gain. In three earlier alternating runs at 0.4 ms it had raised a read's maximum from 15-29 to 34-51 ms (inherited),
+and that stall is still unexplained. Memtables stay at an eighth of the caches' memory, within 8 to 32 MiB. Log segments stay at 32 MiB, since they force no flush before such a memtable is full.
