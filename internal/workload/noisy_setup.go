@@ -15,8 +15,6 @@ import (
 const (
 	// maxCandidateCount ends the search for names in a range that covers almost none of the key space.
 	maxCandidateCount, maxCandidateBatchSize = 50_000_000, 500_000
-	// loadInterval paces the loading of large databases below the rate at which a cluster isolates them.
-	loadInterval = 500 * time.Millisecond
 	// maxRunawayRowSize bounds the stored bytes of one row that a runaway is loaded with.
 	maxRunawayRowSize = 128
 )
@@ -50,14 +48,14 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 		definition := makeIdleDefinition(n.names[index])
 		switch dataset := app.NewDataset(definition.name); {
 		case index < viralCount:
-			definition.budget, definition.scripts, definition.scriptInterval = viralBudget, append(dataset.MakeScripts(n.options.ViralUsers), app.ViralSchema), loadInterval
+			definition.budget, definition.scripts = viralBudget, append(dataset.MakeScripts(n.options.ViralUsers), app.ViralSchema)
 			if rate := n.options.ViralBudget; rate > 0 {
 				definition.budget = &adminapi.BudgetUpdate{RUPerSecond: &rate, BurstRU: &rate}
 			} else if n.options.DefaultViralBudget {
 				definition.budget = nil
 			}
 		case index >= idleEnd:
-			definition.scripts, definition.scriptInterval = n.runaway.Scripts, loadInterval
+			definition.scripts = n.runaway.Scripts
 			definition.budget = &adminapi.BudgetUpdate{}
 			if n.options.LargeRunawayBudget {
 				*definition.budget = *viralBudget

@@ -100,8 +100,6 @@ type databaseDefinition struct {
 	name    string
 	budget  *adminapi.BudgetUpdate
 	scripts []string
-	// scriptInterval paces the scripts, so that loading does not make the database hot.
-	scriptInterval time.Duration
 }
 
 // createDatabase creates and loads a database, in place of any of that name.
@@ -116,17 +114,16 @@ func (g *generator) createDatabase(ctx context.Context, definition databaseDefin
 		return fmt.Errorf("creating %s: %w", definition.name, err)
 	}
 	return g.withConnection(ctx, definition.name, func(connection *client.Connection) error {
-		return runScripts(ctx, connection, slices.Values(definition.scripts), definition.scriptInterval)
+		return runScripts(ctx, connection, slices.Values(definition.scripts))
 	})
 }
 
-func runScripts(ctx context.Context, connection *client.Connection, scripts iter.Seq[string], interval time.Duration) error {
+func runScripts(ctx context.Context, connection *client.Connection, scripts iter.Seq[string]) error {
 	for script := range scripts {
 		connection.SetDeadline(time.Now().Add(setupTimeout))
 		if err := connection.Execute(script); err != nil || errors.Is(ctx.Err(), context.Canceled) {
 			return cmp.Or(err, ctx.Err())
 		}
-		time.Sleep(interval)
 	}
 	return nil
 }
@@ -149,7 +146,7 @@ func (g *generator) loadDataset(ctx context.Context, name string, budget *admina
 				return err
 			}
 		}
-		return runScripts(ctx, connection, dataset.IterateScripts(loadedCount, userCount), 0)
+		return runScripts(ctx, connection, dataset.IterateScripts(loadedCount, userCount))
 	})
 	if loadedCount > userCount || exists && client.GetSQLState(err) == sqlstate.InvalidPassword {
 		return g.createDatabase(ctx, databaseDefinition{name: name, budget: budget, scripts: dataset.MakeScripts(userCount)})

@@ -13,7 +13,7 @@ import tempfile
 
 Sample = dict[str, float]
 GAUGE_PATTERN = re.compile(r"cores|rss_bytes|gomaxprocs|heap_alloc|cache_bytes|sessions|enabled|leaders|replicas$|replica_bytes|lag_seconds|engine_|"
-                           r"waiting|degraded|pending|disk_free|headroom|unsaved")
+                           r"waiting|steering|degraded|pending|disk_free|headroom|unsaved")
 NODE_ROLES = ("storage", "query")
 # A first query has these round trips in sequence: TCP, two for TLS, the startup, two for SCRAM, the query, and two to storage.
 FIRST_QUERY_ROUND_TRIP_COUNT = 9
