@@ -17,6 +17,8 @@ So while any deletion was in flight, each scan of the queue's head read all of t
 | 64 workers | 728 (659) | 1,043 (1,023) |
 | 200 workers | 454 (380) | 1,332 (1,274) |
 
+Over five minutes at `3b023713`, 200 workers took 1,602 jobs/s, and no block failed. The rate did not decay; 28 of the 30 intervals of 10 s had over 1,300/s, and the slowest 1,177.
+
 ## Holders first
 
 A block that holds one row and waits for another passes the blocks that wait for that row and hold none. The review's prototype passed everything without a bound. Here a
