@@ -41,6 +41,7 @@ def check():
                 return archive_paths[-1] != archive_paths[0] and not IS_CONTROL
             proxy.should_stall, link.bytes_per_second, end_time = stall_later_archives, BYTES_PER_SECOND, time.monotonic() + SLOW_SECONDS
             assert cluster.call_admin("POST", "/v1/databases", {"name": "shop", "password": PASSWORD, "source": {"database": "source"}}, timeout=300)[0] == 201
+            time.sleep(120)
             insert_rows(cluster.connect("shop"), 5)
             expected, timestamp = read_digest(cluster, "shop"), get_timestamp()
             time.sleep(max(0, end_time - time.monotonic()))

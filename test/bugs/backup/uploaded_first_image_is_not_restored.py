@@ -31,6 +31,7 @@ def check():
             pattern = f"{store.directory}/backup/clusters/*/archives/**/xl.meta"
             link.bytes_per_second, archive_count = 100_000, len(glob.glob(pattern, recursive=True))
             assert cluster.call_admin("POST", "/v1/databases", {"name": "shop", "password": PASSWORD, "source": {"database": "source"}}, timeout=300)[0] == 201
+            time.sleep(120)
             if not IS_CONTROL:
                 insert_files(cluster.connect("shop"), 5)
             wait_until(lambda: len(glob.glob(pattern, recursive=True)) > archive_count, 200, "the upload of the image")

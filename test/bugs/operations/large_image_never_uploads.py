@@ -11,7 +11,7 @@ from cluster import BASE_PORT, IS_CONTROL, LARGE_BUDGET, PASSWORD, Cluster, run_
 from link_limiter import LinkLimiter
 
 SIZE_MB, BYTES_PER_SECOND = 30 if IS_CONTROL else 100, 100_000
-# docs/restore.md limits the wait for the upload to 120 s. RESPONSE_SECONDS covers the delivery of the response.
+# The request does not wait for the upload, which takes longer than MAX_UPLOAD_WAIT_SECONDS. RESPONSE_SECONDS covers the delivery of the response.
 MAX_COPY_SECONDS, MAX_UPLOAD_WAIT_SECONDS, RESPONSE_SECONDS = 60, 120, 2
 
 
