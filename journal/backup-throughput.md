@@ -58,6 +58,11 @@ The setup of 3,000 had that change, and at most 3.2 s. Both were sampled every 4
 
 That run did not reproduce the inherited p99 of 1 s, probably because its rows are smaller: it uploaded about 2 MB/s. The later commit was worse from 10 to 20 s in all three runs, at 15 to 23 ms against 10 to 15. The cause was not examined.
 
+## Open
+
+backup/bulk_updates_exceed_backup_lag lost 13 s of four of its eight bulk writers, in one run on four cores that other tests also used. The forecast used to hold those writers. The cause was not examined.
+An export of a staged commit still resolves its intents through the latch and a slot, which is the first suspect.
+
 ## Wrong guesses
 
 - Keeping a batch open while jobs were queued cured the collapse, but made a required upload wait for a whole round. With the overlap, an urgent job can close its batch at once again.
