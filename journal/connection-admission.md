@@ -128,3 +128,28 @@ A reserve has to be charged the steps' measured time, as in [the one scheduler](
 **Not every refusal can have an SQLSTATE.** It has to follow the key exchange. If that is a share *h* of a connection's cost, answering everything at twice the capacity leaves a goodput of (1 − 2*h*) / (1 − *h*),
 which is zero at the *h* of about a half in the profile above. An `ErrorResponse` in reply to `SSLRequest` would come before the server name is known, so it could not spare the neighbors. A connection that is refused
 before its key exchange therefore gets a TLS alert.
+
+### On a quiet machine
+
+83917fea and a commit with the changes of the slots, the shedding and the logins alternated three times. **That commit still had the reserve,** so the gain of the rest alone is not known from these runs.
+A query node had two cores, three storage nodes two, and the generators two. Five such clusters ran at once. Requests timed out after 5 s, and answers were not checked.
+
+| Scenario | Figure | 83917fea | Changed |
+| --- | --- | --- | --- |
+| 50 apps in request loops | Reports' p99, ms | 904; 1,000; 5,000 | 421; 280; 277, and 14 to 117 in the seconds after the first two |
+| | Pooled p99, ms | 32; 13; 13 | 37; 38; 117 |
+| 4,000 connections/s of one app | Its queries per second | 189; 188; 176 | 680; 760; 777 |
+| | Pooled p99, ms | 15; 18; 14 | 79; 28; 24 |
+| The same with the neighbors' name and source | Failed first queries of about 310 | 113; 133; 137 | 152; 176; 155 |
+| | Failed pooled statements of 16,000 | 81; 100; 65 | 160; 202; 115 |
+| A paused primary at 10,000 statements/s | Closed sockets | 6,625; 6,184; 5,764 | 0; 0; 0 |
+| | Other failed pooled statements of 60,000 | 1,403; 1,614; 1,410 | 1,664; 3,526; 1,087 |
+| | Failed reports of about 110 | 8; 12; 8 | 37; 54; 14 |
+| The same with full pools | Failed pooled statements | 8,789; 17,588; 4,081 | 8,833; 13; 0 |
+| Idle pools fill the node | Refused first queries of about 700 | 413; 389; 462 | 0; 0; 0 |
+| | Pooled statements with `53300` | 129; 112; 164 | 35; 53; 53 |
+| 2,000 small apps, at the node's capacity | Failed first queries of 1,200 | 228; 252; 172 | 0; 0; 0 |
+| | Failed reports of 600 | 213; 306; 272 | 322; 142; 117 |
+| A primary that is paused for 170 of every 320 ms | `53000` | 0; 0; 0 | 0; 0; 0 |
+
+An app that now completes more work takes more from its neighbors. Where it shares their name and source, finishing its logins leaves fewer key exchanges for theirs.
