@@ -29,6 +29,16 @@ databases above 1,000 RU/s got followers as leaders, which undid the batches of 
 - **Saturation.** In a load on ten storage machines, with the former placement, the four primaries used 3.0 of 4 cores for 330 s while the others were half idle. A saturated node serves no more request units,
   so it need not ever exceed its limit. A primary that uses 60% of its cores is therefore overloaded too, and its load at that time limits the returns for 10 minutes.
 
+## Faults of the first version
+
+A load on ten storage machines then took 182 s with no snapshot, but showed three faults. Their fixes were tested only in the model and the simulation.
+
+| Fault | Fix |
+| --- | --- |
+| After some transfers, a range served nothing for 5 to 12 s, and 36 attempts got `57P03`. The target was the leader, and had the log. It probably had a backlog to apply, which no log shows. | A node refuses a leadership while it has over 2 MiB of that range to apply. |
+| There were 305 transfers for load. All nodes were saturated, and passed ranges around by their noisy loads. | A saturated node refuses a move for load, and a range that has left its primary stays for a minute. |
+| A viral database's leader counted as slow by its run queue, and gave it to a node that led packed ranges, which then left. | A hot range leaves a slow node only for one with little load. |
+
 ## Measurements
 
 Five storage nodes on four cores of a busy machine load 240 databases with 373 MB, of which 77 exceed 1 MB. One run each:

@@ -141,7 +141,8 @@ func (p *planner) planLeaderMove(led *ledRange) *action {
 				return &action{kind: actionTransfer, target: leaderID, reason: reasonPrimary}
 			}
 		}
-		if !p.isOverloaded() {
+		// A leadership that has left its cell's leader does not soon move on.
+		if !p.isOverloaded() || leaderID != p.localID && p.now < led.receivedUntil {
 			return nil
 		}
 	}

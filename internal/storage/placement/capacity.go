@@ -38,8 +38,11 @@ func (p *planner) isOverloaded() bool {
 	return p.now-p.capacity.withinLimitAt >= overloadDelay*p.config.Interval
 }
 
-// exceedsMeasuredLimit reports whether an offer would return a leadership that this node has no cores for.
+// exceedsMeasuredLimit reports whether an offer would bring load that this node has no cores for. So saturated nodes exchange none.
 func (p *planner) exceedsMeasuredLimit(proposed offer) bool {
+	if proposed.Reason == reasonLoad {
+		return p.capacity.coreShare > saturatedCoreShare
+	}
 	return proposed.Reason == reasonPrimary && p.now < p.capacity.measuredUntil &&
 		p.getLoad(p.localID).RUPerSecond+proposed.RUPerSecond > primaryReturnShare*p.capacity.measuredRUPerSecond
 }

@@ -155,3 +155,24 @@ func TestPrimaryWithSaturatedCoresSharesLeadershipsUntilTheLoadEnds(t *testing.T
 	m.requireCells()
 	require.Zero(t, m.addedReplicaCount)
 }
+
+func TestSaturatedNodesExchangeNoLeaderships(t *testing.T) {
+	m := newPackedModel(t, "a", "b", "c")
+	m.coreSharePerRU = 1.0 / 15_000
+	runUnevenLoad := func() (actionCount int) {
+		for prefix := range m.databases {
+			m.databases[prefix] = 0
+		}
+		for _, led := range m.ranges[1:] {
+			prefixes, ruPerSecond := m.listPrefixes(led.descriptor.Span), 4000+4000*m.random.Float64()
+			for _, prefix := range prefixes {
+				m.databases[string(prefix)] = ruPerSecond / float64(len(prefixes))
+			}
+		}
+		return m.run(10 * time.Second)
+	}
+	require.Positive(t, runUnevenLoad()+runUnevenLoad()+runUnevenLoad())
+	for range 20 {
+		require.Zero(t, runUnevenLoad())
+	}
+}

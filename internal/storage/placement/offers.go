@@ -20,6 +20,8 @@ const (
 	// A reservation expires, because its sender may have failed. The sender of a replica renews it.
 	reservationLifetime = 3 * time.Second
 	callTimeout         = 2 * time.Second
+	// maxApplyBacklogBytes bounds what a new leader has to apply before it serves.
+	maxApplyBacklogBytes = 2 << 20
 	// avoidancePeriod is the number of intervals for which a node that is unfit or did not answer gets no further replica.
 	avoidancePeriod = 20
 )
@@ -102,7 +104,25 @@ func (o offer) isBlockedBy(overlapping replica.RangeStatus) bool {
 	return overlapping.IsRetained || overlapping.Descriptor.RangeID != o.RangeID && overlapping.LeaderNodeID == 0
 }
 
-func (c *Controller) handleOffer(_ context.Context, proposed offer) (answer offerAnswer, err error) {
+// hasApplyBacklog reports whether a range would be unavailable for a while if this node led it. A leader knows only that a
+// follower has the log, whose application can be many seconds behind in a bulk load.
+func (c *Controller) hasApplyBacklog(ctx context.Context, rangeID kv.RangeID) bool {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout/2)
+	defer cancel()
+	result := make(chan int, 1)
+	c.node.Store.MeasureApplyBacklog(rangeID, func(sizeBytes int) { result <- sizeBytes })
+	select {
+	case sizeBytes := <-result:
+		return sizeBytes > maxApplyBacklogBytes
+	case <-ctx.Done():
+		return true
+	}
+}
+
+func (c *Controller) handleOffer(ctx context.Context, proposed offer) (answer offerAnswer, err error) {
+	if proposed.IsLeadership && proposed.Reason != reasonOperator && c.hasApplyBacklog(ctx, proposed.RangeID) {
+		return offerRefused, nil
+	}
 	// A learner that cannot catch up holds a reservation here, and one of its leader's few actions.
 	if !proposed.IsLeadership && slices.ContainsFunc(c.node.Store.ListRanges(proposed.Span), proposed.isBlockedBy) {
 		return offerOverlaps, nil

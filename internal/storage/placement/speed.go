@@ -193,10 +193,16 @@ func (p *planner) planSlowHandover(led *ledRange) *action {
 	if !p.slowNodes[p.localID] || p.hasSlowLog || !p.canBalance(led) {
 		return nil
 	}
-	if planned := p.planHandover(led); planned != nil && !p.slowNodes[planned.target] {
-		return planned
+	planned := p.planHandover(led)
+	if planned == nil || p.slowNodes[planned.target] {
+		return nil
 	}
-	return nil
+	// An isolated database does not return to the neighbors of a busy node, which would then have to leave.
+	hotRUPerSecond := float64(p.config.HotRUPerSecond)
+	if p.getCell(led) == nil && led.ruPerSecond >= hotRUPerSecond && p.getLoad(planned.target).RUPerSecond >= hotRUPerSecond {
+		return nil
+	}
+	return planned
 }
 
 // moveSlowNodesLast returns order, and then the other nodes of the local group, without the slow ones. Those then have no rank.

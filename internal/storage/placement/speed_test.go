@@ -116,3 +116,18 @@ func TestSlowSecondaryIsNotPreferredAsFollower(t *testing.T) {
 	p.setLayout(&layout{Groups: [][]kv.NodeID{{1, 2, 3, 4, 5}}, Cells: [][]cell{{{1, 3}, {2, 4}}}})
 	require.Equal(t, []kv.NodeID{5, 4, 1, 2}, p.listPreferredFollowers())
 }
+
+func TestHotDatabaseLeavesASlowNodeOnlyForAnIdleOne(t *testing.T) {
+	for _, neighborRUPerSecond := range []float64{0, 50} {
+		m := newPackedModel(t, "a", "b")
+		for prefix := range m.databases {
+			m.databases[prefix] = neighborRUPerSecond / 2
+		}
+		prefix := m.setLoad("viral", 20_000)
+		m.runUntilStable()
+		slowID := m.findRange(prefix).leaderID
+		m.slowNodes = map[kv.NodeID]bool{slowID: true}
+		m.run(10 * time.Second)
+		require.Equal(t, neighborRUPerSecond > 0, m.findRange(prefix).leaderID == slowID)
+	}
+}

@@ -51,8 +51,9 @@ type ledRange struct {
 	running *action
 	// These are the earliest times for any action, a move for balance, a split by size and a merge proposal.
 	retryAt, balanceAt, splitAt, mergeAt time.Duration
-	// returnAt is the earliest time at which the leadership returns to its cell's primary.
-	returnAt time.Duration
+	// returnAt is the earliest time at which the leadership returns to its cell's primary, and receivedUntil the earliest at which
+	// load moves it to a third node.
+	returnAt, receivedUntil time.Duration
 	// isFragment is set if the range is expected to merge with a neighbor on the same nodes.
 	isFragment bool
 	// Until isolatedUntil, a newly isolated range seeks another leader than that of the range that it was part of.
@@ -93,7 +94,7 @@ func (r *ledRange) markReceived(config Config, now time.Duration, why reason) {
 	case reasonOperator:
 		r.balanceAt = max(r.balanceAt, now+config.MergeDelay)
 	case reasonLoad:
-		r.returnAt = now + primaryReturnDelay*config.Interval
+		r.returnAt, r.receivedUntil = now+primaryReturnDelay*config.Interval, now+2*primaryReturnDelay*config.Interval
 	}
 }
 

@@ -99,3 +99,15 @@ func (s *Store) isSendingEntry(r *replica, index uint64) (isSending bool) {
 	}
 	return isSending
 }
+
+// MeasureApplyBacklog passes done the size of a range's committed entries that this node has not applied. As the range's leader,
+// it would serve nothing before it has. done must not block.
+func (s *Store) MeasureApplyBacklog(rangeID kv.RangeID, done func(sizeBytes int)) {
+	s.postTask(func() {
+		sizeBytes := 0
+		if r := s.directory.byID[rangeID]; r != nil && r.isInitialized() {
+			sizeBytes = r.log.SumEntryBytes(r.appliedIndex, r.log.GetHardState().Commit)
+		}
+		done(sizeBytes)
+	})
+}

@@ -111,6 +111,25 @@ func TestLateNodeIsSlowOnlyBesideMuchFasterPeers(t *testing.T) {
 	c.waitUntil(2*time.Second, "another node leads", func() bool { return l.isStopped })
 }
 
+func TestFollowerReportsItsApplyBacklog(t *testing.T) {
+	const valueBytes = 3 << 20
+	c := newQuiescentCluster(t, 3, 1)
+	peakBytes, lastBytes, isSampling := 0, 0, true
+	var sampleBacklog func()
+	sampleBacklog = func() {
+		c.nodes[1].store.MeasureApplyBacklog(1, func(sizeBytes int) { peakBytes, lastBytes = max(peakBytes, sizeBytes), sizeBytes })
+		if isSampling {
+			c.AfterFunc(50*time.Microsecond, sampleBacklog)
+		}
+	}
+	sampleBacklog()
+	c.writeValue(c.nodes[0], valueBytes)
+	c.runFor(500 * time.Millisecond)
+	isSampling = false
+	require.Positive(t, peakBytes)
+	require.Zero(t, lastBytes)
+}
+
 // countLivenessChanges returns how often the reports of all nodes about their peers change within duration.
 func (c *cluster) countLivenessChanges(duration time.Duration) (changeCount int) {
 	isDown := map[link]bool{}
