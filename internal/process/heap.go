@@ -43,8 +43,8 @@ func MakeQueryHeapPolicy(heapLimit int64) HeapPolicy {
 // ballast provides the least headroom. Its pages are never touched, so never resident.
 var ballast []byte
 
-// isHeadroomGrowing is set while the goal recedes as the heap approaches it.
-var isHeadroomGrowing atomic.Bool
+// isCollectionDeferred follows headroomController.defersCollection.
+var isCollectionDeferred atomic.Bool
 
 // configureCollector tunes the garbage collector.
 func configureCollector(policy HeapPolicy) {
@@ -66,7 +66,7 @@ func adaptHeadroom(policy HeapPolicy) {
 		if percent = int(100 + 100*(controller.addSample(heap)-minHeadroom)/max(minHeadroom, int64(heap.liveSize))); percent != previousPercent {
 			debug.SetGCPercent(percent)
 		}
-		isHeadroomGrowing.Store(controller.elapsed < policy.collectionInterval/10*9 && controller.headroom < policy.maxHeadroom)
+		isCollectionDeferred.Store(controller.defersCollection())
 	}
 }
 
@@ -76,9 +76,9 @@ type headroomController struct {
 	policy          HeapPolicy
 	headroom        int64
 	collectionCount uint64
-	// elapsed is the time since the last collection, and garbageSize what has been allocated since.
-	elapsed     time.Duration
-	garbageSize int64
+	// elapsed is the time since the last collection, and garbageSize what has been allocated since, of which garbageGrowth in the last interval.
+	elapsed                    time.Duration
+	garbageSize, garbageGrowth int64
 }
 
 // addSample is called once per headroomInterval, and returns the headroom for the next.
@@ -94,8 +94,14 @@ func (c *headroomController) addSample(heap heapState) int64 {
 	} else if c.elapsed < c.policy.collectionInterval && heap.isNearCollection() {
 		c.headroom += headroomStep
 	}
-	c.headroom, c.garbageSize = max(minHeadroom, min(c.headroom, c.policy.maxHeadroom)), int64(heap.allocatedSize)-int64(heap.liveSize)
+	garbageSize := int64(heap.allocatedSize) - int64(heap.liveSize)
+	c.headroom, c.garbageSize, c.garbageGrowth = max(minHeadroom, min(c.headroom, c.policy.maxHeadroom)), garbageSize, garbageSize-c.garbageSize
 	return c.headroom
+}
+
+// defersCollection reports whether the goal can rise faster than the heap, so that no collection starts although the heap is near it.
+func (c *headroomController) defersCollection() bool {
+	return c.elapsed < c.policy.collectionInterval/10*9 && c.headroom < c.policy.maxHeadroom && c.garbageGrowth < headroomStep
 }
 
 // heapState holds sizes in bytes. A collection ends at about goalSize.
@@ -119,5 +125,5 @@ func (h heapState) isNearCollection() bool {
 
 // isNearLongCollection reports whether a collection that marks for over 100 ms may start soon. The live size includes the ballast.
 func (h heapState) isNearLongCollection() bool {
-	return h.liveSize >= minHeadroom+128<<20 && h.isNearCollection() && !isHeadroomGrowing.Load()
+	return h.liveSize >= minHeadroom+128<<20 && h.isNearCollection() && !isCollectionDeferred.Load()
 }

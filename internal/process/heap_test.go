@@ -41,6 +41,15 @@ func TestHeadroomFollowsAllocationRate(t *testing.T) {
 	require.EqualValues(t, 3<<30, model.controller.headroom)
 }
 
+func TestOnlySlowAllocationDefersCollection(t *testing.T) {
+	for bytesPerSecond, isDeferred := range map[uint64]bool{20 << 20: true, 55 << 20: false} {
+		model := heapModel{controller: headroomController{policy: MakeQueryHeapPolicy(18 << 30), headroom: minHeadroom}}
+		require.Zero(t, model.allocate(bytesPerSecond, 3*headroomInterval))
+		require.Equal(t, isDeferred, model.controller.defersCollection())
+		require.Equal(t, isDeferred, model.allocate(bytesPerSecond, time.Minute) == 0)
+	}
+}
+
 func TestOnlyLargeAndNearlyFullHeapIsNearLongCollection(t *testing.T) {
 	require.True(t, heapState{liveSize: 500 << 20, allocatedSize: 840 << 20, goalSize: 1000 << 20}.isNearLongCollection())
 	require.False(t, heapState{liveSize: 500 << 20, allocatedSize: 650 << 20, goalSize: 1000 << 20}.isNearLongCollection())
