@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"flag"
 	"fmt"
@@ -56,6 +57,8 @@ type cluster struct {
 type clusterOptions struct {
 	seed                       uint64
 	nodeCount, logSegmentBytes int
+	// version is clusterconfig.LatestVersion if it is zero.
+	version clusterconfig.Version
 }
 
 // node is a machine. Its store is nil while it is down.
@@ -185,7 +188,7 @@ func (n *node) openStore() error {
 		NodeID: n.id, Engine: n.engine, Application: n.application,
 		Transport:       transport{cluster: c, process: current, from: n.id},
 		LogSegmentBytes: c.logSegmentBytes, SnapshotChunkBytes: 512, SnapshotTableBytes: 2 << 10,
-		Settings: clusterconfig.NewCache(clusterconfig.MakeInitialSettings(clusterconfig.LatestVersion)),
+		Settings: clusterconfig.NewCache(clusterconfig.MakeInitialSettings(cmp.Or(c.version, clusterconfig.LatestVersion))),
 		Logger:   n.getLogger(), Clock: current, TickPhase: -current.Now(), Seed: c.random.Uint64() | 1,
 		// Depending on the node and its start, all, some or few commands are written outside the loop.
 		MinBulkBytes: 1 << (4 * ((uint64(n.id) + n.startCount) % 4)),

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/baltra/baltradb/internal/clusterconfig"
 	"github.com/baltra/baltradb/internal/storage/replica"
 )
 
@@ -107,6 +108,32 @@ func TestNoConfirmationAfterRestartedFollowersElect(t *testing.T) {
 	c.waitUntil(1400*time.Millisecond, "a follower leads", func() bool { return c.isServedWithout(c.nodes[0]) })
 	require.False(t, old.isStopped)
 	require.False(t, c.tryRead(old, 0))
+}
+
+// A node of cluster version 6 would read an alternate voter as the start of the request's key.
+func TestLeaderNamesAnAlternateVoterOnlyFromItsClusterVersion(t *testing.T) {
+	for version, expected := range map[clusterconfig.Version]bool{clusterconfig.AlternateVoterVersion - 1: false, clusterconfig.AlternateVoterVersion: true} {
+		c := newCounterCluster(t, clusterOptions{seed: 1, nodeCount: 3, logSegmentBytes: smallLogSegmentBytes, version: version})
+		leader := c.completeIncrement(0)
+		c.runFor(time.Second)
+		preferred, alternate := leader.findLeadership(0).GetConfirmingVoters()
+		require.Equal(t, expected, preferred.Alternate.NodeID != 0, "version %d", version)
+		require.Equal(t, expected, alternate.Alternate.NodeID != 0, "version %d", version)
+		require.Equal(t, expected, c.findNode(alternate.NodeID).store.ConfirmLeader(preferred), "version %d", version)
+	}
+}
+
+func TestNeitherNamedVoterConfirmsAReplacedLeader(t *testing.T) {
+	c := newConfirmedCluster(t)
+	voter, _ := c.nodes[0].findLeadership(0).GetConfirmingVoters()
+	for _, follower := range c.nodes[1:] {
+		require.True(t, follower.store.ConfirmLeader(voter), "node %d", follower.id)
+	}
+	c.isolate(c.nodes[0])
+	c.waitUntil(failoverLimit, "a follower leads", func() bool { return c.isServedWithout(c.nodes[0]) })
+	for _, follower := range c.nodes[1:] {
+		require.False(t, follower.store.ConfirmLeader(voter), "node %d", follower.id)
+	}
 }
 
 // The followers commit and apply a split while the leader's own log write is slow, so the terms of the left side agree.
