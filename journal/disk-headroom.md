@@ -21,6 +21,7 @@ A move for balance leaves a margin of 1 GiB, so that a node does not take a repl
 **Cost.** In a cluster with no spare node, one nearly full disk now refuses the heavy writers of its ranges. Before, its node exited, and they continued on two replicas.
 
 **Still open.** Light writers and deletions follow the majority, so enough of them can fill a follower whose replicas have nowhere to go.
+In `test/bugs/containment/light_writes_fill_follower_disk`, a follower with 150 MiB free exited after 116 databases had each inserted 500 kB.
 
 ## Measurements
 

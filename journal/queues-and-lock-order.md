@@ -21,7 +21,7 @@ Over five minutes at `3b023713`, 200 workers took 1,602 jobs/s, and no block fai
 
 ## Holders first
 
-A block that holds one row and waits for another passes the blocks that wait for that row and hold none. The review's prototype passed everything without a bound. Here a
+A block that holds one row and waits for another passes the blocks that wait for that row and hold none. An earlier prototype passed everything without a bound. Here a
 request gets a fixed time in one total order, at most 1 s before its arrival and after every conflicting request that it may not pass: table locks, commits, autocommit statements, other
 holders. So nothing starves, and waits in a queue alone form no cycle. A passing request can close a cycle through the request that it passes, so it always starts a search.
 
@@ -32,7 +32,7 @@ holders. So nothing starves, and waits in a queue alone form no cycle. A passing
 | 2% carts of 2 from 10 products, among views: failed carts; views | 75 of 2,188; 104,910 | **282** of 3,186; 154,790 |
 
 The last row is worse for a reason that was not traced. Under the limit, which holds the failures constant, the shop gained up to 15% of throughput, and the skewed carts lost 10 to 15%, in three seeds.
-Real runs showed no gain beyond their noise: `orm-transfer-skewed` failed 0 blocks at 529/s before, and 3 at 552/s after. The review had seen 12 failures fall to none.
+Real runs showed no gain beyond their noise: `orm-transfer-skewed` failed 0 blocks at 529/s before, and 3 at 552/s after. With that prototype, 12 failures had fallen to none (inherited).
 
 ## The limit
 
