@@ -37,7 +37,7 @@ func TestReopeningStoresNoFurtherRollback(t *testing.T) {
 	config, err := Config{DataDirectory: t.TempDir(), ListenAddress: "127.0.0.1:0", AcceptsOldDisk: true, Backup: backup.Config{Store: store}}.applyDefaults()
 	require.NoError(t, err)
 	for _, isFirstOpening := range []bool{true, false} {
-		n := &node{config: config, logger: config.Logger}
+		n := &node{config: config, logger: config.Logger, settings: &nodeSettings{}}
 		n.engine, err = engine.Open(engine.Options{Directory: "/store", FS: vfs.NewMem(), Logger: config.Logger})
 		require.NoError(t, err)
 		n.prepareBackup(control.Identity{ClusterID: "first"})
