@@ -20,6 +20,7 @@ of its time. The [manual](../README.md#documentation) describes the present.
 - [Constraints: conditions of the commit, and cascades level by level](constraints.md)
 - [One hot row through many query nodes](hot-row-forwarding.md)
 - [Heap headroom](heap-headroom.md)
+- [First queries during a garbage collection](collection-tail.md)
 - [Huge pages for resident memory](huge-pages.md)
 - [The cost of an operation in the fleet: each mechanism by itself](fleet-cost.md)
 - [Batching updates of a hot row on the query node](hot-row-batching.md)

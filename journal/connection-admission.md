@@ -112,6 +112,7 @@ An app that connects for each query got a fifth of its peak rate at twice the ca
 | --- | --- |
 | Logins always precede key exchanges, three to one. The class of frequent logins is deleted. | It wasted seven of eight key exchanges of such an app. |
 | For every other admission, the number of open connections with the same name, up to 16, is added to the rank. | After a stall all pools are equally rare, so a database's first connection ranked like another's tenth. A connection without a name counts as 16. Adding it always was a mistake: when 2,500 idle databases connected at once, the growth of the neighbors' pools waited behind all of them, for a p99 of 3.2 s in that second, against 0.8 s before and 0.9 s now (one run each, on a busy host). |
+| Steps get a fifth of the processors, counted at 350 µs each, however long the yields take. | With up to six yields for each step, a saturated node of two cores made about 230 logins a second, and requests waited for seconds on their pools' new connections. In one run each of a paused primary at 7,000 statements/s on a busy host, 6,015 pooled statements failed on 83917fea, 4,053 with the other changes, and none with this one too. |
 | SQL connections that wait for a key exchange can use the room of missing sessions. | They are about to become those sessions. Raising the limit for all was not built: a connection that has started its handshake can hold over 64 KiB and a goroutine. |
 | An eviction ends the connection's waits, and its owner reports `53300`. | It closed the socket under the owner. The socket is still closed after 1 s if the owner has not done that. |
 | A full node replaces an idle session of a larger pool. | A reserve for first connections only moves the limit: enough databases with one idle connection fill it. The longest idle of 256 is chosen, because node-postgres closes its own after 10 s, and throws if the server does. |

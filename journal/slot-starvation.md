@@ -30,4 +30,4 @@ One more run, with the least CPU time, had 7 timeouts in logins. These are singl
   In virtual time, 3,000 such grants among 160 short-lived tenants took 191 s of one slot, against 9.6 s at an equal share, and now take 19 s. Statements of a fleet's setup had timed out after two minutes among 160 loaders; that this was their cause is not shown.
 
 When many tenants become busy at once, each has the same lead, so a light tenant got only an equal share until they had used as much as it needs. As in [the model](one-scheduler.md), a tenant now uses up its lead once more for each further waiter.
-That shortens the 5 ms of work from 245 to 30 ms at the start of the 50 tenants, and changes no lasting share. It does not help beside tenants with one connection each.
+That shortens the 5 ms of work from 245 to 30 ms at the start of the 50 tenants, and changes no lasting share. It does not help beside tenants with one connection each, and showed no gain in a real run whose apps were still opening their pools.

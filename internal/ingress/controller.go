@@ -4,6 +4,7 @@
 package ingress
 
 import (
+	"crypto/tls"
 	"errors"
 	"net"
 	"net/netip"
@@ -43,6 +44,8 @@ type Config struct {
 	GetSpareSessionCount func() int
 	// TrustedProxies has the peers whose Ticket.SetOrigin counts. If it is empty, that of every peer does.
 	TrustedProxies []netip.Prefix
+	// TLSConfig, if set, has a GetCertificate that returns the node's certificate.
+	TLSConfig *tls.Config
 	// Registerer may be nil.
 	Registerer prometheus.Registerer
 }
@@ -61,7 +64,7 @@ type Controller struct {
 
 // NewController returns a Controller without connections.
 func NewController(config Config) *Controller {
-	queue, factory := newStepQueue(config.Processors), promauto.With(config.Registerer)
+	queue, factory := newStepQueue(config), promauto.With(config.Registerer)
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "baltradb_connections_waiting", Help: "Connections that wait for a key exchange or a login."},
 		func() float64 { return float64(queue.getLength()) })
 	if config.GetSpareSessionCount == nil {

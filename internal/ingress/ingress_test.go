@@ -2,6 +2,7 @@ package ingress
 
 import (
 	"context"
+	"crypto"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -200,6 +201,53 @@ func TestBacklogOfStatementsSlowsSteps(t *testing.T) {
 	})
 }
 
+func TestStepsKeepTheirShareWhileYieldsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := startQueueTest(t, 1000)
+		q.addSteps("pool", 100, arrival{classKeyExchange, "10.0.0.1", 5432, ""})
+		q.hasBacklog.Store(true)
+		for yieldTime, expectedCount := range map[time.Duration]int{reservedDivisor * baseStepTime: 1, time.Second: int(maxRoundTime / baseStepTime)} {
+			time.Sleep(yieldTime)
+			require.Len(t, q.endYields(1), expectedCount)
+		}
+	})
+}
+
+// slowSigner takes its value for each signature.
+type slowSigner time.Duration
+
+func (slowSigner) Public() crypto.PublicKey { return nil }
+
+func (s slowSigner) Sign(io.Reader, []byte, crypto.SignerOpts) ([]byte, error) {
+	time.Sleep(time.Duration(s))
+	return nil, nil
+}
+
+func TestExpensiveCertificateGetsNoFurtherSteps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		certificate := &tls.Certificate{Certificate: [][]byte{{1}}, PrivateKey: slowSigner(20 * time.Microsecond)}
+		tlsConfig := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate, nil }}
+		processors := &slowProcessors{}
+		queue := newStepQueue(Config{Processors: processors, TLSConfig: tlsConfig})
+		require.Equal(t, 2, queue.waitForRound())
+		require.Equal(t, 1, processors.yieldCount)
+		certificate = &tls.Certificate{Certificate: [][]byte{{2}}, PrivateKey: slowSigner(30 * time.Millisecond)}
+		require.Equal(t, 1, queue.waitForRound())
+		require.Equal(t, 1+yieldCount, processors.yieldCount)
+	})
+}
+
+// slowProcessors is one processor whose Yield takes a second.
+type slowProcessors struct {
+	manualProcessors
+	yieldCount int
+}
+
+func (p *slowProcessors) Yield() {
+	p.yieldCount++
+	time.Sleep(time.Second)
+}
+
 func TestLongWaitGivesTooManyConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := startQueueTest(t, 1000)
@@ -255,15 +303,22 @@ func TestHTTPServerQueuesKeyExchanges(t *testing.T) {
 	server.StartTLS()
 	defer server.Close()
 	var hasWaited atomic.Bool
-	go func() {
-		for q.ctx.Err() == nil && !hasWaited.Load() {
+	var yielder sync.WaitGroup
+	ctx, cancel := context.WithCancel(q.ctx)
+	defer yielder.Wait()
+	defer cancel()
+	yielder.Go(func() {
+		for ctx.Err() == nil && !hasWaited.Load() {
 			time.Sleep(time.Millisecond)
 			hasWaited.Store(q.controller.queue.getLength() == 1)
 		}
-		for count := 0; count < yieldCount && hasWaited.Load(); count++ {
-			q.yields <- struct{}{}
+		for range yieldCount {
+			select {
+			case q.yields <- struct{}{}:
+			case <-ctx.Done():
+			}
 		}
-	}()
+	})
 	response, err := server.Client().Get(server.URL)
 	require.NoError(t, err)
 	defer response.Body.Close()

@@ -26,6 +26,9 @@ const (
 	// A round yields yieldCount times before it admits steps. An admitted step runs ahead of the goroutines that the last yield has
 	// woken, so one would not do. While statements have a backlog, more connections are of little use, and it is backlogYieldCount.
 	yieldCount, backlogYieldCount = 3, 6
+	// A yield takes milliseconds while Go marks the heap. Steps then get 1/reservedDivisor of the processors, in rounds of up to
+	// maxRoundTime. See journal/collection-tail.md.
+	reservedDivisor, maxRoundTime = 5, time.Millisecond
 )
 
 // preferredClasses lists the first class that consecutive admissions consider, so that no class starves.
@@ -76,6 +79,8 @@ func isStepBeforeBySiblings(left, right *step) bool {
 // and a bounded share of the rest, without an estimate of the node's capacity.
 type stepQueue struct {
 	processors Processors
+	// estimator belongs to the dispatcher.
+	estimator stepTimeEstimator
 
 	mutex                          sync.Mutex
 	keyExchangeShares, loginShares shareTable
@@ -87,9 +92,10 @@ type stepQueue struct {
 	ignoresSiblings            [classCount]bool
 }
 
-func newStepQueue(processors Processors) *stepQueue {
+func newStepQueue(config Config) *stepQueue {
 	return &stepQueue{
-		processors: processors, waiting: btree.NewBTreeGOptions(isStepBefore, btree.Options{NoLocks: true}),
+		processors: config.Processors, estimator: stepTimeEstimator{tlsConfig: config.TLSConfig},
+		waiting:           btree.NewBTreeGOptions(isStepBefore, btree.Options{NoLocks: true}),
 		waitingBySiblings: btree.NewBTreeGOptions(isStepBeforeBySiblings, btree.Options{NoLocks: true}),
 	}
 }
@@ -132,10 +138,7 @@ func (q *stepQueue) enqueue(added *step, values attributes) bool {
 // dispatch runs until a round finds no step.
 func (q *stepQueue) dispatch() {
 	for {
-		for count := 0; count < yieldCount || count < backlogYieldCount && q.processors.HasBacklog(); count++ {
-			q.processors.Yield()
-		}
-		for admittedCount := 0; admittedCount < (q.processors.GetProcessorCount()+1)/2; {
+		for admittedCount, maxCount := 0, q.waitForRound(); admittedCount < maxCount; {
 			next := q.takeNext(admittedCount == 0)
 			if next == nil && admittedCount == 0 {
 				return
@@ -150,6 +153,18 @@ func (q *stepQueue) dispatch() {
 			}
 		}
 	}
+}
+
+// waitForRound lets statements run, and returns how many steps may follow.
+func (q *stepQueue) waitForRound() (stepCount int) {
+	stepTime := q.estimator.getStepTime()
+	startTime, processorCount := clock.System.Now(), q.processors.GetProcessorCount()
+	minStepCount := (processorCount + 1) / 2
+	for count := 0; stepCount < minStepCount && (count < yieldCount || count < backlogYieldCount && q.processors.HasBacklog()); count++ {
+		q.processors.Yield()
+		stepCount = int(min((clock.System.Now()-startTime)/reservedDivisor, maxRoundTime) * time.Duration(processorCount) / stepTime)
+	}
+	return max(stepCount, minStepCount)
 }
 
 // takeNext returns nil if no step waits. With stopsIfEmpty, the dispatcher must then return.

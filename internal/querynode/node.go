@@ -173,6 +173,7 @@ func newNode(ctx context.Context, config Config, controlClient *control.Client, 
 		MemoryLimit:        config.QueryMemoryLimit,
 		DisableRowBatching: config.DisableRowBatching,
 		TrustedProxies:     config.Security.TrustedProxies,
+		TLSConfig:          config.Security.TLSConfig,
 	})
 	n.sqlServer = pgwire.NewServer(pgwire.Options{
 		Engine:         n.engine,

@@ -16,6 +16,7 @@ package sql
 
 import (
 	"cmp"
+	"crypto/tls"
 	"log/slog"
 	"net/netip"
 
@@ -66,6 +67,8 @@ type Options struct {
 	MaxNodeConnectionCount int
 	// TrustedProxies is ingress.Config.TrustedProxies.
 	TrustedProxies []netip.Prefix
+	// TLSConfig is ingress.Config.TLSConfig.
+	TLSConfig *tls.Config
 	// DisableRowBatching commits every autocommit update of a contended row by itself. It exists to measure what
 	// batching gains; see journal/hot-row-batching.md.
 	DisableRowBatching bool
@@ -115,7 +118,7 @@ func NewEngine(options Options) *Engine {
 		}),
 		ingress: ingress.NewController(ingress.Config{
 			Processors: scheduler, MaxSessionlessCount: getMaxSessionlessCount(options.MaxNodeConnectionCount), Registerer: options.Registerer,
-			TrustedProxies: options.TrustedProxies, GetSpareSessionCount: tenants.getSpareSessionCount,
+			TrustedProxies: options.TrustedProxies, TLSConfig: options.TLSConfig, GetSpareSessionCount: tenants.getSpareSessionCount,
 		}),
 		tenants:        tenants,
 		compilerCaches: compiler.NewCaches(options.getCacheSize()/2, metrics.parseCount, metrics.planCount),
