@@ -80,13 +80,26 @@ func TestWeightOfOverloadedNodeSettles(t *testing.T) {
 }
 
 func TestHighLoadOfAllNodesDoesNotOscillate(t *testing.T) {
-	m := startModel(modelConfig{nodeCount: 40, movableShare: 1, mixFactor: 2.15})
-	m.runSeconds(20)
-	loaded := m.runSeconds(20)
-	require.Greater(t, m.baseline.Utilization, 0.75)
-	// An oscillation moves each session 20 times a minute, and the p99 exceeds a second.
-	require.Less(t, m.getMovePercent(loaded, 20), 200.0)
-	require.Less(t, loaded.firstQueries.findP99(), 150.0)
+	for name, testCase := range map[string]struct {
+		policy   policy
+		isStable bool
+	}{
+		"shipped":               {policy{}, true},
+		"weight without memory": {policy{regulate: regulateWithoutMemory}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			m := startModel(modelConfig{nodeCount: 40, policy: testCase.policy, movableShare: 1, mixFactor: 2.15})
+			m.runSeconds(20)
+			loaded := m.runSeconds(20)
+			require.Greater(t, m.baseline.Utilization, 0.75)
+			// An oscillating policy exceeds each limit.
+			movePercent, p99, localShare := m.getMovePercent(loaded, 20), loaded.firstQueries.findP99(), loaded.localRate/loaded.totalRate
+			require.Equal(t, testCase.isStable, movePercent < 200, "moves per minute: %.0f%%", movePercent)
+			require.Equal(t, testCase.isStable, p99 < 150, "p99: %.0f ms", p99)
+			require.Equal(t, testCase.isStable, localShare > 0.45, "local share: %.2f", localShare)
+		})
+	}
 }
 
 func TestRestartedNodeIsDrainedAndWarmedUp(t *testing.T) {
