@@ -75,13 +75,19 @@ func (c *Cluster) connectToEntryPoint(ctx context.Context, name string, connect 
 		return connect(config)
 	}
 	if len(c.steering.DNSAddr) > 0 {
-		hosts, err := lookUpHosts(ctx, c.steering.DNSAddr, name+"."+c.steering.DNSZone)
+		hostName := name + "." + c.steering.DNSZone
+		hosts, err := lookUpHosts(ctx, c.steering.DNSAddr, hostName)
 		if err != nil {
 			return nil, err
 		}
 		return connectToFirstListener(len(hosts), func(index int) (*Connection, error) {
 			config := *c.configs[0]
 			config.Host = hosts[index].String()
+			if config.TLSConfig != nil {
+				// Drivers send the host name, by which a query node tells a database's first connection from a growing pool.
+				config.TLSConfig = config.TLSConfig.Clone()
+				config.TLSConfig.ServerName = hostName
+			}
 			return connect(config)
 		})
 	}
