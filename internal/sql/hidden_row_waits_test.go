@@ -83,6 +83,23 @@ func TestEarlyEvaluationOfAPolicyChangesNoOutcome(t *testing.T) {
 	})
 }
 
+// The first condition of the policy ends the recursion. A second early evaluation for each level would double the calls of that level.
+func TestPolicyCallsARoutineThatReadsItsOwnTable(t *testing.T) {
+	const schema = hiddenRowSchema + `; CREATE FUNCTION get_own_email() RETURNS text LANGUAGE sql STABLE AS 'SELECT email FROM account WHERE id = 1'`
+	forEachLayout(t, schema, func(t *testing.T, session, _ *sqltest.Connection) {
+		for policy, expected := range map[string]string{
+			"id = 1 OR email = get_own_email() OR note = get_own_email()":                     "1",
+			"id = 1 OR email = (SELECT get_own_email()) OR note = (SELECT get_own_email())":   "1",
+			"id = 1 OR email IN (SELECT get_own_email()) OR note IN (SELECT get_own_email())": "1",
+			"email = get_own_email()": "54001",
+		} {
+			session.Run("BEGIN; ALTER POLICY own ON account USING (" + policy + "); SET LOCAL ROLE member; SET LOCAL statement_timeout = '2min'")
+			require.Equal(t, expected, queryValueOrCode(t, session, "SELECT count(*) FROM account"), policy)
+			session.Run("ROLLBACK")
+		}
+	})
+}
+
 func TestBlockDoesNotWaitForTheLockOfAHiddenRow(t *testing.T) {
 	url := sqltest.StartNode(t).CreateDatabase("app")
 	owner, member := sqltest.Connect(t, url), sqltest.Connect(t, url)

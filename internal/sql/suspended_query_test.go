@@ -100,11 +100,35 @@ func TestQueryThatChangesASettingSharesThoseOfTheSession(t *testing.T) {
 	})
 }
 
+func TestQueryKeepsTheSettingThatATriggerOfItsCascadeChanges(t *testing.T) {
+	const schema = `CREATE TABLE parent (id int PRIMARY KEY); CREATE TABLE child (parent_id int REFERENCES parent ON DELETE CASCADE);
+		INSERT INTO parent VALUES (1), (2), (3); INSERT INTO child TABLE parent;
+		CREATE FUNCTION count_deletion() RETURNS trigger LANGUAGE plpgsql AS $$
+			BEGIN PERFORM set_config('app.row_count', (current_setting('app.row_count')::int + 1)::text, true); RETURN NULL; END $$;
+		CREATE TRIGGER count_deletion AFTER DELETE ON child FOR EACH ROW EXECUTE FUNCTION count_deletion();
+		CREATE FUNCTION delete_parent(int) RETURNS int LANGUAGE sql AS 'DELETE FROM parent WHERE id = $1 RETURNING id'`
+	const declaration = "BEGIN; SET LOCAL app.row_count = 0; DECLARE items CURSOR FOR SELECT delete_parent(id) FROM generate_series(1, 3) id"
+	forEachLayout(t, schema, func(t *testing.T, session, _ *sqltest.Connection) {
+		session.Run(declaration)
+		require.Equal(t, "3", session.Run("MOVE 1 items; SET LOCAL app.other = 1; MOVE ALL items; SHOW app.row_count"))
+		session.Run("ROLLBACK; " + declaration)
+		require.Equal(t, "0A000", session.TryRun("SET LOCAL app.other = 1; MOVE ALL items"))
+	})
+}
+
 func TestFetchUnderAnotherRoleFailsIfTheQueryCanObserveIt(t *testing.T) {
 	forEachLayout(t, tenantNoteSchema, func(t *testing.T, session, _ *sqltest.Connection) {
 		session.Run("SET app.tenant = 1; CREATE TABLE own_note AS SELECT id, current_user::text AS author FROM note")
 		session.Run("ALTER TABLE own_note ENABLE ROW LEVEL SECURITY, FORCE ROW LEVEL SECURITY; CREATE POLICY own ON own_note USING (author = current_user)")
+		session.Run(`CREATE FUNCTION get_key() RETURNS text STABLE RETURN 'key'; REVOKE ALL ON FUNCTION get_key FROM PUBLIC;
+			CREATE FUNCTION archive.get_token() RETURNS text STABLE RETURN 'token';
+			CREATE FUNCTION wrap_key() RETURNS text LANGUAGE plpgsql STABLE AS 'BEGIN RETURN get_key(); END';
+			CREATE FUNCTION wrap_token() RETURNS text LANGUAGE sql STABLE AS 'SELECT archive.get_token()';
+			CREATE FUNCTION wrap_tenant() RETURNS text LANGUAGE plpgsql STABLE AS 'BEGIN RETURN get_tenant(); END'`)
 		for query, expectedCode := range map[string]string{
+			"SELECT wrap_tenant() FROM note":                       "",
+			"SELECT wrap_key() FROM note":                          "0A000",
+			"SELECT wrap_token() FROM note":                        "0A000",
 			"SELECT id, now() FROM archive.note":                   "",
 			"SELECT id, random() FROM note":                        "",
 			"SELECT id FROM note WHERE tenant = get_tenant()":      "",

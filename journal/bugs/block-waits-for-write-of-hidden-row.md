@@ -26,9 +26,11 @@ The usual policies, `author = uid()` and `team_id IN (SELECT ...)`, had no filte
 | It fails, although no row needs it | The error is left to the filter. A subquery keeps its error, since it cannot run again from an interrupted state. |
 | A failed subquery leaves a shared common table half computed | Only the subqueries of policies run early. They see no common table of the statement. |
 | Another condition guards a call that never returns | Doing this for every statement hung `TestSQL/plpgsql/constant_calls`, so only those with policies do. |
+| The routine reads the policy's own table, and an earlier condition ends the recursion | A scan evaluates nothing early below another statement with policies on the same table (`isReentered`). An independent tester (a model) found this: each read took 0.2 s to reach `54001`, and never returned if the policy had two such calls. |
 | A conflict or a resource error is dropped | Those end the statement. |
 
-**Tests.** `TestStorageTestsTheFunctionOrSubqueryOfAPolicy`, `TestEarlyEvaluationOfAPolicyChangesNoOutcome` and test/bugs/roles/block_waits_for_row_behind_policy_subquery.
+**Tests.** `TestStorageTestsTheFunctionOrSubqueryOfAPolicy`, `TestEarlyEvaluationOfAPolicyChangesNoOutcome`, `TestPolicyCallsARoutineThatReadsItsOwnTable`,
+test/bugs/roles/block_waits_for_row_behind_policy_subquery and sql/policy_routine_that_reads_its_table_never_returns.
 
 ## Open
 

@@ -67,6 +67,8 @@ type Environment struct {
 	callBatch *callBatch
 	// forbidsEffects is set while a routine is called before any row needs its result.
 	forbidsEffects bool
+	// watchesRole is set while a RoleGuard counts the reads of the role.
+	watchesRole bool
 	// callerWrites is nil unless a suspended function is computing a row after a write of its caller.
 	callerWrites *callerWrites
 	// SessionReads is nil unless a result is being computed that a change of the session can outdate.

@@ -2,6 +2,7 @@ package exec
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
@@ -49,6 +50,8 @@ type execution struct {
 	startPath    catalog.SearchPath
 	// startCatalog is what the system relations show, whatever DDL runs before their scans open.
 	startCatalog *catalog.Catalog
+	// caller is the previous Environment.caller while this execution is the current one or calls it.
+	caller *execution
 	// suspension is nil unless Cursor.AllowSuspension has been called.
 	suspension *suspension
 	// inlinableFunctions caches isInlinable.
@@ -104,6 +107,9 @@ func (e *execution) attach(environment *Environment, binding *plan.Binding) {
 	}
 	if binding.HasHiddenCandidates {
 		environment.calls.deviationCount++
+	}
+	if environment.watchesRole && slices.ContainsFunc(binding.FunctionOIDs, environment.isPrivateFunction) {
+		environment.calls.roleReadCount++
 	}
 	observer := environment.CatalogObserver
 	if observer == nil {

@@ -19,8 +19,8 @@ type RoleGuard struct {
 	environment *Environment
 	roleOID     catalog.OID
 	isImmutable bool
-	// observesRole is set once a function of the query has read the role, a relation or the catalog. It is set from the start if a routine
-	// could have side effects before that is known.
+	// observesRole is set once a function of the query has read the role, a relation or the catalog, or used a private function. It is
+	// set from the start if a routine could have side effects before that is known.
 	observesRole bool
 }
 
@@ -33,6 +33,13 @@ func NewRoleGuard(environment *Environment, query *plan.Binding) *RoleGuard {
 
 func isFilteredByRole(table *catalog.Table) bool {
 	return table.Kind == catalog.KindSystem && (table.SchemaOID == catalog.InformationSchemaOID || table.Name == "pg_stat_activity")
+}
+
+// isPrivateFunction reports whether some role lacks EXECUTE on the function oid, or USAGE on its schema.
+func (e *Environment) isPrivateFunction(oid catalog.OID) bool {
+	function := e.Catalog.GetFunction(oid)
+	return function == nil || !e.Catalog.HasPrivilege(catalog.PublicRoleOID, function, catalog.PrivilegeExecute) ||
+		!e.Catalog.HasPrivilege(catalog.PublicRoleOID, e.Catalog.GetSchema(function.SchemaOID), catalog.PrivilegeUsage)
 }
 
 // CheckRole precedes the delivery of a row. g may be nil.
@@ -54,6 +61,8 @@ func (g *RoleGuard) watchRows(compute func() error, ownReadCount uint64) error {
 	}
 	environment := g.environment
 	roleOID, readCount := environment.Access.RoleOID, environment.calls.roleReadCount
+	defer func(previous bool) { environment.watchesRole = previous }(environment.watchesRole)
+	environment.watchesRole = true
 	err := compute()
 	g.observesRole = g.observesRole || !g.isImmutable && environment.calls.roleReadCount > readCount+ownReadCount
 	if roleOID == g.roleOID && err == nil {

@@ -249,12 +249,16 @@ func (b *selectionBuilder) compileFixedTest(expr *plan.Expr, passing fields.Outc
 // per execution. If that value is an error, the scan's filter reports it.
 func (b *selectionBuilder) compileOperand(expr *plan.Expr, appendTests func([]fields.Test, types.Datum) ([]fields.Test, bool)) testAppender {
 	isStable := expr.GetVolatility() != builtins.Immutable
-	if !expr.IsRepeatable() && !b.canEvaluateEarly(expr) || isStable && !b.testsStableValues {
+	isEarly := !expr.IsRepeatable()
+	if isEarly && !b.canEvaluateEarly(expr) || isStable && !b.testsStableValues {
 		return nil
 	}
 	b.hasStableOperand = b.hasStableOperand || isStable
 	operand, hasSubquery := b.execution.compileOperand(expr), expr.ContainsKind(plan.ExprSubquery)
 	return func(tests []fields.Test) ([]fields.Test, bool) {
+		if isEarly && b.isReentered() {
+			return tests, false
+		}
 		value, err := b.evaluateEarly(operand, hasSubquery)
 		b.recordError(err)
 		if err != nil || value.IsNull() {

@@ -2,8 +2,10 @@ package exec
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/baltra/baltradb/internal/kv/fields"
+	"github.com/baltra/baltradb/internal/sql/catalog"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
 )
@@ -25,6 +27,18 @@ func (b *selectionBuilder) canEvaluateEarly(expr *plan.Expr) bool {
 // no other operator in an unknown state.
 func isEarlySubquery(subquery *plan.Subquery) bool {
 	return subquery.IsInPolicy && len(subquery.Dependencies) == 0 && !subquery.Query.IsVolatile
+}
+
+// isReentered reports whether the scan runs below a routine of another statement with policies that reads the same table. A policy's
+// routine can read the policy's own table if an earlier condition ends the recursion, which an early evaluation would skip.
+func (b *selectionBuilder) isReentered() bool {
+	isScanned := func(table *catalog.Table) bool { return table.OID == b.node.Table.OID }
+	for caller := b.execution.environment.caller; caller != nil; caller = caller.caller {
+		if caller != b.execution && caller.binding.HasPolicies && slices.ContainsFunc(caller.binding.Tables, isScanned) {
+			return true
+		}
+	}
+	return false
 }
 
 // evaluateEarly returns NULL if a routine has an effect, which the filter must repeat for each row. A subquery runs once in any case.
@@ -60,7 +74,9 @@ func (b *selectionBuilder) compileMembership(condition *plan.Expr) testAppender 
 		return nil
 	}
 	return func(tests []fields.Test) ([]fields.Test, bool) {
-		if err := subquery.runIfStale(subquery.load); err != nil {
+		if b.isReentered() {
+			return tests, false
+		} else if err := subquery.runIfStale(subquery.load); err != nil {
 			b.recordError(err)
 			return tests, false
 		}

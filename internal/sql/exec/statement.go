@@ -179,9 +179,9 @@ func (c *Cursor) computeRow() ([]types.Datum, error) {
 	if triggers := c.environment.Triggers; triggers != nil && (c.statement.CallsUserFunctions || c.statement.ModifiesData) {
 		// STABLE functions and triggers see neither the statement's writes nor those of its VOLATILE functions.
 		defer triggers.SwapStableSavepoint(triggers.SwapStableSavepoint(c.savepoint))
-		environment, caller := c.environment, c.environment.caller
-		environment.caller = &c.execution
-		defer func() { environment.caller = caller }()
+		environment := c.environment
+		c.caller, environment.caller = environment.caller, &c.execution
+		defer func() { environment.caller, c.caller = c.caller, nil }()
 	}
 	c.isRunning = true
 	row, err := c.produceRow()

@@ -8,6 +8,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
 // A started query keeps its settings, catalog and snapshot while other statements run between its rows, so it does not matter when
@@ -18,6 +19,9 @@ const (
 	maxReadAheadSize = 4 << 20
 	maxReadAheadCost = admission.Cost(250 * time.Millisecond)
 )
+
+var errSettingsDiverged = sqlstate.Unsupportedf("changing a setting in a started query whose session has changed one since its start").
+	WithHint("Change the session's settings before the query starts.")
 
 // suspension is the state of a Cursor whose session can run other statements between two rows.
 type suspension struct {
@@ -98,7 +102,8 @@ func (c *Cursor) resume() ([]types.Datum, error) {
 // resumePlan computes the next row of the plan under the query's settings.
 func (c *Cursor) resumePlan() (row []types.Datum, err error) {
 	s, environment := c.suspension, c.environment
-	if s.settings != nil && s.settings != environment.Identity.GetSettings() {
+	isReplaced := s.settings != nil && s.settings != environment.Identity.GetSettings()
+	if isReplaced {
 		restore, err := s.applySettings(environment)
 		if err != nil {
 			return nil, err
@@ -107,6 +112,13 @@ func (c *Cursor) resumePlan() (row []types.Datum, err error) {
 	}
 	if err := s.roleGuard.watchRows(func() (err error) { row, err = c.computeRow(); return err }, 0); err != nil {
 		return nil, err
+	}
+	// The binder misses some changes, such as that by a trigger of a cascade.
+	if s.settings != nil && !environment.Identity.GetSettings().HasValuesOf(s.settings) {
+		if isReplaced {
+			return nil, errSettingsDiverged
+		}
+		s.settings = nil
 	}
 	return row, nil
 }

@@ -151,15 +151,20 @@ func (v *Values) WithCustomNamesOf(other *Values) *Values {
 	return &updated
 }
 
+// HasValuesOf reports whether each parameter has the same text in v and other. An undefined one counts as empty.
+func (v *Values) HasValuesOf(other *Values) bool { return v == other || v.matchValues(other, true) }
+
 // HasBuiltinValuesOf reports whether v differs from other at most in custom parameters.
-func (v *Values) HasBuiltinValuesOf(other *Values) bool {
+func (v *Values) HasBuiltinValuesOf(other *Values) bool { return v.matchValues(other, false) }
+
+func (v *Values) matchValues(other *Values, includesCustom bool) bool {
 	if v.SessionUserName != other.SessionUserName {
 		return false
 	}
 	for _, assigned := range []map[string]string{v.assigned, other.assigned} {
 		for name := range assigned {
 			text, _ := v.Get(name)
-			if otherText, _ := other.Get(name); text != otherText && definitionsByName[name] != nil {
+			if otherText, _ := other.Get(name); text != otherText && (includesCustom || definitionsByName[name] != nil) {
 				return false
 			}
 		}
