@@ -38,6 +38,8 @@ None of the last three was built.
 
 - A cursor of a block that may write locks rows that it may never fetch: a scan without a limit locks its whole span with its first request. A portal with a row limit of 1 on a query without `LIMIT` pays for them too.
 - After `KeepSnapshot`, the block's first write gets `40001` if a row that it has read has changed. With locks, that row's writer would have waited.
+  An independent tester (a model) read 8 MB from one table and then inserted a row, beside a writer of that table: 27 of 27 blocks failed, and none of 25 on 83917fea.
+  So a query that is one wholly locked scan keeps its locks (`readsOneSpan`), and none of 14 failed. A join, a subquery and a scan through a secondary index still give them up.
 - If the block writes, or another of its queries advances the snapshot, the rows beyond the read-ahead follow that. So do all rows of a volatile or locking query. The transaction stays serializable.
 - A catalog function such as `pg_get_userbyid` counts as observing the role, because they share one entry point with the privilege tests.
 

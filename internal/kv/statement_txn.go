@@ -35,8 +35,11 @@ type Rows interface {
 	// GetSnapshot returns the version at which the reads so far hold, or zero before the first.
 	GetSnapshot() Version
 	// KeepSnapshot makes the running statement read at snapshot, a result of GetSnapshot, and ends the read locks. It does nothing
-	// if the transaction has done more than read, or has advanced its snapshot since.
-	KeepSnapshot(snapshot Version)
+	// if the transaction has done more than read, or has advanced its snapshot since. If isLocked is set, those locks
+	// cover the remaining reads, whose rows cannot change, and so they stay.
+	KeepSnapshot(snapshot Version, isLocked bool)
+	// HasLockedScan reports whether the running statement has locked the unread part of a scan.
+	HasLockedScan() bool
 	// Savepoint returns a position in the write buffer: after every write so far and before every later one.
 	Savepoint() Savepoint
 	// RollbackTo discards the writes, conditions, dropped spans and schema change made after savepoint.

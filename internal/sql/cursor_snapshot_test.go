@@ -96,6 +96,24 @@ func TestBlockWritesAfterALargeCursorOnlyIfItsRowsHold(t *testing.T) {
 	})
 }
 
+// Without its locks, the block's write after the last row would get 40001 on every attempt while others write the table.
+func TestLargeCursorOverOneScanKeepsItsLocks(t *testing.T) {
+	cluster := storagetest.NewCluster(t)
+	job := sqltest.Connect(t, sqltest.StartNodeWithOptions(t, cluster, sql.Options{}, pgwire.Options{}).CreateDatabase("shop"))
+	job.Run(cursorSchema)
+	database, _, _, err := cluster.OpenDatabase(t.Context(), "shop", 0)
+	require.NoError(t, err)
+	for name, open := range cursorOpeners {
+		job.Run("BEGIN")
+		open(t, job, "SELECT *, now() FROM item WHERE price = 1 ORDER BY id")
+		job.Run("MOVE ALL items")
+		locks, err := database.ListLocks(t.Context())
+		require.NoError(t, err)
+		require.NotEmpty(t, locks, name)
+		job.Run("INSERT INTO other VALUES (4); COMMIT")
+	}
+}
+
 func TestCursorLeavesTheErrorOfARowToItsFetch(t *testing.T) {
 	forEachLayout(t, cursorSchema, func(t *testing.T, session, _ *sqltest.Connection) {
 		for name, open := range cursorOpeners {

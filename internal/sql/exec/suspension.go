@@ -1,11 +1,13 @@
 package exec
 
 import (
+	"slices"
 	"time"
 
 	"github.com/baltra/baltradb/internal/admission"
 	"github.com/baltra/baltradb/internal/kv"
 	"github.com/baltra/baltradb/internal/sql/builtins"
+	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/settings"
 	"github.com/baltra/baltradb/internal/sql/types"
 	"github.com/baltra/baltradb/internal/sqlstate"
@@ -36,6 +38,8 @@ type suspension struct {
 	pendingError error
 	// snapshot is that of the last row of an incomplete ReadAhead, and otherwise zero.
 	snapshot kv.Version
+	// isLocked is set with snapshot if the remaining reads only continue one scan, which is locked whole.
+	isLocked bool
 }
 
 // AllowSuspension precedes the first Next of a query between whose rows other statements can run. It returns the guard that Next applies.
@@ -72,9 +76,25 @@ func (c *Cursor) ReadAhead() error {
 			return err
 		} else if s.rows.memory.size >= maxSize || c.meter.GetTotalCost() >= endCost {
 			s.snapshot = c.environment.Txn.GetSnapshot()
+			s.isLocked = c.environment.Txn.HasLockedScan() && !binding.CallsUserFunctions && readsOneSpan(c.statement.Root)
 			return nil
 		}
 	}
+}
+
+// readsOneSpan reports whether node only filters and projects the rows of one span of keys.
+func readsOneSpan(node plan.Node) bool {
+	structure := node.GetStructure()
+	if slices.ContainsFunc(structure.Expressions, func(expr *plan.Expr) bool { return expr.ContainsKind(plan.ExprSubquery) }) {
+		return false
+	}
+	switch node := node.(type) {
+	case *plan.Scan:
+		return !node.NeedsIndexJoin() && !node.HasArrayMatch()
+	case *plan.Filter, *plan.Project:
+		return readsOneSpan(structure.Inputs[0])
+	}
+	return false
 }
 
 // resume is Next for a query with a suspension.
@@ -94,7 +114,7 @@ func (c *Cursor) resume() ([]types.Datum, error) {
 	if s.pendingError != nil {
 		return nil, s.pendingError
 	} else if s.snapshot != 0 {
-		c.environment.Txn.KeepSnapshot(s.snapshot)
+		c.environment.Txn.KeepSnapshot(s.snapshot, s.isLocked)
 	}
 	return c.resumePlan()
 }
