@@ -115,10 +115,14 @@ An app that connects for each query got a fifth of its peak rate at twice the ca
 | Steps get a fifth of the processors, counted at 350 µs each, however long the yields take. | With up to six yields for each step, a saturated node of two cores made about 230 logins a second, and requests waited for seconds on their pools' new connections. In one run each of a paused primary at 7,000 statements/s on a busy host, 6,015 pooled statements failed on 83917fea, 4,053 with the other changes, and none with this one too. |
 | SQL connections that wait for a key exchange can use the room of missing sessions. | They are about to become those sessions. Raising the limit for all was not built: a connection that has started its handshake can hold over 64 KiB and a goroutine. |
 | An eviction ends the connection's waits, and its owner reports `53300`. | It closed the socket under the owner. The socket is still closed after 1 s if the owner has not done that. |
-| A full node replaces an idle session of a larger pool. | A reserve for first connections only moves the limit: enough databases with one idle connection fill it. The longest idle of 256 is chosen, because node-postgres closes its own after 10 s, and throws if the server does. |
+| A full node replaces an idle session of a larger pool. | A reserve for first connections only moves the limit: enough databases with one idle connection fill it. The first version chose the longest idle of 256, because node-postgres closes its own after 10 s, and throws if the server does. |
 | A login's cost survives the refusal of its first statement. | A pool that reconnects after each `53400` paid nothing. While all statements are refused it is still only delayed: 20 logins a second cost 160 RU, which would keep a smaller budget in debt for ever. |
 
 In single runs on a busy host, that app completed 848 queries/s against 176, and none of 670 first queries failed on the full node. One pooled neighbor then got `57P05`, so only a first connection may now replace one that was used in the last 15 s.
+
+**Taking the longest idle session was a mistake,** because it spares the pools that fill the node, which are in use. In an independent test on a node for 100 sessions, one database had 87, and a node-postgres pool at its defaults had 3 that it used every 3 s.
+A first connection replaced one of the 3, and that app's process ended. The order is now: idle for 15 s, then the larger pool, then the longer idle time. A small pool can still lose a session if all larger ones are in transactions.
+The choice also raced with the victim's next statement: 4 of 767 replaced sessions had had a successful `BEGIN`. The state is now checked again under the mutex with which a statement publishes its start, and no statement starts after a fatal interrupt. That gave 0 of 727.
 
 **A reserve for steps was committed as a9bb5547 and removed.** With up to six yields for each step, a saturated node of two cores makes about 230 logins a second, and requests wait for seconds on their pools' new connections.
 The reserve admitted one step for each 350 µs of a fifth of the processors' time, however long the yields took. In one run each of a paused primary at 7,000 statements/s on a busy host, 6,015 pooled statements failed on 83917fea,

@@ -55,6 +55,20 @@ func TestIdlePoolDoesNotLockOutIdleDatabase(t *testing.T) {
 	}
 }
 
+func TestFirstConnectionReplacesSessionOfLargestPool(t *testing.T) {
+	const smallPoolSize, largePoolSize = 2, 7
+	node := sqltest.StartNodeWithOptions(t, storagetest.NewCluster(t), sql.Options{MaxNodeConnectionCount: smallPoolSize + largePoolSize}, pgwire.Options{})
+	smallURL, largeURL, idleURL := node.CreateDatabase("small"), node.CreateDatabase("large"), node.CreateDatabase("idle")
+	smallPool := []*sqltest.Connection{sqltest.Connect(t, smallURL), sqltest.Connect(t, smallURL)}
+	for range largePoolSize {
+		sqltest.Connect(t, largeURL)
+	}
+	sqltest.Connect(t, idleURL)
+	for _, connection := range smallPool {
+		require.NoError(t, connection.Exec(t.Context(), "SELECT 1").Close())
+	}
+}
+
 func TestEvictedLoginGetsTooManyConnections(t *testing.T) {
 	const maxUnauthenticatedCount = 1024
 	node := sqltest.StartNodeWithOptions(t, storagetest.NewCluster(t), sql.Options{MaxNodeConnectionCount: 20}, pgwire.Options{})

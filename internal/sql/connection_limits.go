@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -62,28 +64,49 @@ func (r *tenantRegistry) checkNodeLimitLocked(tenantSessionCount int) error {
 		WithDetail("It can have %d connections, of which %d are reserved for databases with fewer than %d.", maxCount, reservedCount, smallPoolSize)
 }
 
-// evictIdleSession ends a session for a database that has sessionCount, and reports whether it has found one. Among
-// evictionSampleSize sessions, it takes the one that has been idle longest, if canEvictSession allows that.
+// evictionCandidate is an idle session, and sessionCount that of its database.
+type evictionCandidate struct {
+	session      *Session
+	sessionCount int
+	idleTime     time.Duration
+}
+
+// compareCandidates orders the better victim first: one that has been idle for minIdleTime, then one of a larger pool, then one
+// that has been idle longer.
+func compareCandidates(left, right evictionCandidate) int {
+	return cmp.Or(cmp.Compare(min(right.idleTime/minIdleTime, 1), min(left.idleTime/minIdleTime, 1)),
+		cmp.Compare(right.sessionCount, left.sessionCount), cmp.Compare(right.idleTime, left.idleTime))
+}
+
+// evictIdleSession ends one of evictionSampleSize sessions for a database that has sessionCount, and reports whether it has found one.
 func (r *sessionRegistry) evictIdleSession(sessionCount int) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	var victim *Session
-	maxIdleTime, remainingCount, now := time.Duration(-1), evictionSampleSize, time.Now()
+	var candidates []evictionCandidate
+	remainingCount, now := evictionSampleSize, time.Now()
 	for _, s := range r.sessions { // The iteration starts at a random entry.
 		if remainingCount--; remainingCount < 0 {
 			break
 		} else if s == nil || s.options.IsSingleRequest || s.options.Abort == nil || s.GetFatalCause() != nil {
 			continue
 		}
-		idleTime, isIdle := s.getIdleTime(now)
-		if isIdle && idleTime > maxIdleTime && canEvictSession(sessionCount, len(s.tenant.sessions), idleTime) {
-			victim, maxIdleTime = s, idleTime
-		}
+		s.runIfIdle(now, func(idleTime time.Duration) {
+			if canEvictSession(sessionCount, len(s.tenant.sessions), idleTime) {
+				candidates = append(candidates, evictionCandidate{s, len(s.tenant.sessions), idleTime})
+			}
+		})
 	}
-	if victim != nil {
-		victim.Interrupt(errEvicted)
+	slices.SortFunc(candidates, compareCandidates)
+	isEvicted := false
+	for index := 0; index < len(candidates) && !isEvicted; index++ {
+		victim := candidates[index]
+		victim.session.runIfIdle(now, func(idleTime time.Duration) {
+			if isEvicted = canEvictSession(sessionCount, victim.sessionCount, idleTime); isEvicted {
+				victim.session.Interrupt(errEvicted)
+			}
+		})
 	}
-	return victim != nil
+	return isEvicted
 }
 
 // canEvictSession reports whether a database that has sessionCount may replace an idle session of one that has victimSessionCount.
@@ -94,10 +117,13 @@ func canEvictSession(sessionCount, victimSessionCount int, idleTime time.Duratio
 	return victimSessionCount > sessionCount+1 && idleTime >= minIdleTime
 }
 
-// getIdleTime returns false if the session is in a transaction or holds an advisory lock. It is safe for concurrent use.
-func (s *Session) getIdleTime(now time.Time) (idleTime time.Duration, isIdle bool) {
+// runIfIdle calls action unless the session runs a statement, is in a transaction or holds an advisory lock. No statement starts
+// until action returns. It is safe for concurrent use.
+func (s *Session) runIfIdle(now time.Time, action func(idleTime time.Duration)) {
 	a := &s.activity
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	return max(0, now.Sub(a.session.StateChangeTime)), a.session.State == activity.Idle && len(s.runner.AdvisoryLocks.List()) == 0
+	if a.session.State == activity.Idle && len(s.runner.AdvisoryLocks.List()) == 0 {
+		action(max(0, now.Sub(a.session.StateChangeTime)))
+	}
 }

@@ -157,9 +157,10 @@ func (s *Session) executePortal(p *portal.Portal, options ExecuteOptions, queryT
 	}
 	s.publishStatement(cmp.Or(p.OriginalText, p.Statement.Text), cmp.Or(queryTime, startTime))
 	s.startStatementTimer()
-	if p.IsStarted {
+	// evictIdleSession can end a session until publishStatement, and not every statement checks its context.
+	if err = s.GetFatalCause(); err == nil && p.IsStarted {
 		err = s.runner.ResumePortal(p, options)
-	} else {
+	} else if err == nil {
 		err = s.runner.RunPortal(p, options)
 	}
 	err = s.failOnError(err)

@@ -1,9 +1,11 @@
 package sql
 
 import (
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -41,6 +43,14 @@ func TestOnlyFirstSessionEvictsRecentlyUsedOne(t *testing.T) {
 	require.False(t, canEvictSession(1, 10, 0))
 	require.True(t, canEvictSession(1, 3, minIdleTime))
 	require.False(t, canEvictSession(1, 2, longIdleTime), "two databases would replace each other's sessions")
+}
+
+func TestEvictionPrefersLongIdleSessionsAndThenLargePools(t *testing.T) {
+	expected := []evictionCandidate{{nil, 10, minIdleTime}, {nil, 1, time.Hour}, {nil, 90, time.Second}, {nil, 90, 0}, {nil, 3, 9 * time.Second}}
+	candidates := slices.Clone(expected)
+	slices.Reverse(candidates)
+	slices.SortFunc(candidates, compareCandidates)
+	require.Equal(t, expected, candidates)
 }
 
 func TestUsageTableKeepsExpensiveStatement(t *testing.T) {
