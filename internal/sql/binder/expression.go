@@ -333,15 +333,20 @@ func (b *Binder) makeRow(args []*plan.Expr) *plan.Expr {
 
 func (b *Binder) bindCollate(s *scope, node *pg.CollateClause) *plan.Expr {
 	arg := b.bindExpr(s, node.Arg)
+	return &plan.Expr{Kind: plan.ExprCollate, Type: arg.Type, Args: []*plan.Expr{arg}, Name: b.resolveCollationName(node, arg.Type)}
+}
+
+// resolveCollationName validates a COLLATE clause on a value of valueType.
+func (b *Binder) resolveCollationName(node *pg.CollateClause, valueType *types.Type) string {
 	_, name, err := catalog.SplitName(node.Collname)
 	b.check(err)
-	if !arg.Type.IsCollatable() && !arg.Type.Is(types.Unknown) {
-		b.failf(sqlstate.DatatypeMismatch, "collations are not supported by type %s", arg.Type)
+	if !valueType.IsCollatable() && !valueType.Is(types.Unknown) {
+		b.failf(sqlstate.DatatypeMismatch, "collations are not supported by type %s", valueType)
 	}
 	if catalog.FindCollation(name) == 0 {
 		b.failf(sqlstate.UndefinedObject, `collation "%s" for encoding "UTF8" does not exist`, name)
 	}
-	return &plan.Expr{Kind: plan.ExprCollate, Type: arg.Type, Args: []*plan.Expr{arg}, Name: name}
+	return name
 }
 
 // keywordFunctions gives the function and the type that each keyword stands for.

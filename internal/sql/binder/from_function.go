@@ -9,6 +9,7 @@ import (
 	"github.com/baltra/baltradb/internal/sql/builtins"
 	"github.com/baltra/baltradb/internal/sql/plan"
 	"github.com/baltra/baltradb/internal/sql/types"
+	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/sqlstate"
 )
 
@@ -143,7 +144,14 @@ func (b *Binder) describeTableFunction(function *plan.TableFunction, definitions
 func (b *Binder) bindColumnDefinitions(definitions []*pg.Node) []types.Field {
 	var fields []types.Field
 	for _, node := range definitions {
-		fields = append(fields, types.Field{Name: node.GetColumnDef().Colname, Type: b.resolveType(node.GetColumnDef().TypeName)})
+		definition := node.GetColumnDef()
+		fieldType := b.resolveType(definition.TypeName)
+		if definition.CollClause != nil {
+			name := b.resolveCollationName(definition.CollClause, fieldType)
+			b.checkStorable(&plan.Expr{Kind: plan.ExprCollate, Type: fieldType, Name: name})
+			fieldType = fieldType.WithCollation(collation.Lookup(name))
+		}
+		fields = append(fields, types.Field{Name: definition.Colname, Type: fieldType})
 	}
 	return fields
 }

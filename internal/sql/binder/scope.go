@@ -111,7 +111,11 @@ func (b *Binder) newTableRelation(table *catalog.Table, name string) (*relation,
 	columns := make([]plan.ColumnID, len(table.Columns))
 	for i := range table.Columns {
 		column := &table.Columns[i]
-		columns[i] = b.NewRegister(plan.Column{Name: column.Name, Type: column.GetCollatedType(), TableOID: table.OID, Number: column.ID})
+		columnType := column.GetCollatedType()
+		if table.Kind == catalog.KindDomain {
+			columnType = column.Type // As in PostgreSQL, VALUE has the collation of the base type.
+		}
+		columns[i] = b.NewRegister(plan.Column{Name: column.Name, Type: columnType, TableOID: table.OID, Number: column.ID})
 	}
 	result := b.newRelation(name, columns)
 	result.table = table

@@ -44,6 +44,7 @@ func registerArraySearch(r *registry) {
 	add("array_remove(anycompatiblearray, anycompatible) anycompatiblearray nullable", removeElements)
 	add("array_replace(anycompatiblearray, anycompatible, anycompatible) anycompatiblearray nullable", replaceElements)
 	r.addGeneric("width_bucket(anycompatible, anycompatiblearray) int4", func(call *Call) Implementation {
+		compare := call.GetComparator()
 		return adaptFallibleBinary(func(operand datum, thresholds *types.Array) (int, error) {
 			if err := checkOneDimensional(thresholds); err != nil {
 				return 0, err
@@ -52,7 +53,7 @@ func registerArraySearch(r *registry) {
 				return 0, sqlstate.Errorf(sqlstate.NullValueNotAllowed, "thresholds array must not contain NULLs")
 			}
 			return sort.Search(len(thresholds.Elements), func(i int) bool {
-				return call.ArgumentTypes[0].Compare(operand, thresholds.Elements[i]) < 0
+				return compare(operand, thresholds.Elements[i]) < 0
 			}), nil
 		})
 	})

@@ -14,7 +14,7 @@ var collationDependentNames = regexp.MustCompile(`^(lower|upper|initcap|regexp_.
 // WithCollation returns the call for arguments whose common collation is input, in a database whose default one has defaultOrder.
 func (call *Call) WithCollation(input collation.Collation, defaultOrder collation.Order) (*Call, error) {
 	isBuiltIn, name := call.Function.Definition == nil, call.Function.Name
-	isOrdering := isBuiltIn && slices.Contains([]string{"<", "<=", ">", ">=", "min", "max"}, name)
+	isOrdering := isBuiltIn && slices.Contains([]string{"<", "<=", ">", ">=", "min", "max", "width_bucket"}, name)
 	if defaultOrder == collation.ICUOrder && input.IsDefault() && isBuiltIn && (name == "lower" || name == "upper") {
 		input = collation.ICUUS
 	}
@@ -48,6 +48,11 @@ func (call *Call) WithCollation(input collation.Collation, defaultOrder collatio
 		}
 	}
 	return &collated, nil
+}
+
+// HasSameCollation reports whether the collations of two calls of one function give the same results.
+func (call *Call) HasSameCollation(other *Call) bool {
+	return call.TextOrder == other.TextOrder && (call.Function.Comparison != NotComparison || call.Collation == other.Collation)
 }
 
 // applyTextOrder specializes a call that orders its arguments again, unless code points determine that order both before and after.

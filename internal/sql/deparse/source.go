@@ -196,7 +196,11 @@ func (d *Deparser) writeColumnDefinitions(function plan.TableFunction, getName f
 	d.write("(")
 	writeList(d, function.Columns, func(id plan.ColumnID) {
 		d.write(types.QuoteIdentifier(getName(id)), " ")
-		d.writeTypeName(d.Registers[id].Type)
+		columnType := d.Registers[id].Type
+		d.writeTypeName(columnType)
+		if columnType.GetCollation() != columnType.GetDeclaredCollation() {
+			d.write(" COLLATE ", types.QuoteIdentifier(columnType.GetCollation().String()))
+		}
 	})
 	d.write(")")
 }

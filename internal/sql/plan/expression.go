@@ -352,8 +352,8 @@ func (e *Expr) hasSameOperation(other *Expr) bool {
 	if e.Kind == ExprParameter || e.IsRegister() {
 		return true
 	}
-	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || e.Call.TextOrder != other.Call.TextOrder || !e.HasSameName(other)) ||
-		e.Kind == ExprCollate && e.Name != other.Name {
+	if e.Call != nil && (e.Call.Function.OID != other.Call.Function.OID || !e.Call.HasSameCollation(other.Call) || !e.HasSameName(other)) ||
+		e.Kind == ExprCollate && e.Name != other.Name || e.Kind == ExprGreatest && e.Type.GetCollation() != other.Type.GetCollation() {
 		return false
 	}
 	return e.Type.GetCatalogOID() == other.Type.GetCatalogOID() && e.Type.Typmod == other.Type.Typmod && types.AreIdentical(e.Value, other.Value)

@@ -35,7 +35,8 @@ func newSignature(current *catalog.Catalog, function *catalog.Function, call *bu
 	} else if call != nil && function.ReturnType.IsPolymorphic() {
 		result.resultType = resolveCallType(current, call.Result)
 	}
-	if call != nil {
+	// PostgreSQL binds a standard body at its creation.
+	if call != nil && !function.HasStandardBody {
 		result.collation = call.Collation
 	}
 	var outputs []types.Field

@@ -283,6 +283,7 @@ func (f *frame) evaluateDynamic(source *dynamicSQL) (call dynamicCall, err error
 		if err != nil {
 			return call, err
 		}
+		valueType = valueType.WithCollation(valueType.GetDeclaredCollation())
 		call.parameters, call.parameterTypes = append(call.parameters, value), append(call.parameterTypes, getActualType(value, valueType))
 	}
 	// The transition tables follow the USING list.

@@ -64,6 +64,7 @@ func TestNewFeaturesAreNotStoredBeforeFinalization(t *testing.T) {
 		`ALTER TABLE words ADD CHECK (word < 'b' COLLATE "en_US")`, `CREATE VIEW sorted AS SELECT word FROM words ORDER BY word COLLATE "en_US"`,
 		`CREATE TABLE other AS SELECT word COLLATE "en_US" FROM words`, `CREATE FUNCTION is_less() RETURNS bool RETURN 'a' < 'B' COLLATE "en_US"`,
 		`ALTER TABLE words ADD id uuid DEFAULT uuid_in(md5('')::cstring)`, `CREATE VIEW settings AS SELECT name FROM pg_show_all_settings()`, `CREATE EXTENSION moddatetime`,
+		`CREATE VIEW records AS SELECT max(word) < 'b' FROM jsonb_to_recordset('[]') AS r(word text COLLATE "en_US")`,
 	} {
 		require.Equal(t, "0A000", connection.TryRun(statement), statement)
 	}
