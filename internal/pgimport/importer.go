@@ -104,7 +104,9 @@ func (i *Importer) DeleteAbandonedDryRuns(ctx context.Context) (err error) {
 // undoJob deletes the partial copy of job, and makes its source writable again. It leaves a verified copy and its source alone.
 func (i *Importer) undoJob(ctx context.Context, job Job) error {
 	record := i.StateFile.getRecord(job.Name)
-	if record.State == "" || record.State == StateVerified || record.State == StateImported {
+	if record.State == StateVerified && record.FrozenDatabase != "" {
+		return fmt.Errorf("copy %s is verified, so it is kept and its source stays read-only; repeat the command", job.Name)
+	} else if record.State == "" || record.State == StateVerified || record.State == StateImported {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
@@ -183,6 +185,9 @@ func (i *Importer) attemptJob(ctx context.Context, job Job) (record Record, wasC
 			return record, false, err
 		}
 	}
+	// Nothing undoes a verified copy, so an interrupt here would leave both it and its source closed to writes.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), cleanupTimeout)
+	defer cancel()
 	if err := i.Client.DeleteOperatorLogin(ctx, job.Name); err != nil {
 		return record, false, err
 	}

@@ -25,6 +25,9 @@ type Job struct {
 	source *url.URL
 }
 
+// unencodedPasswordPattern matches a URI in which #, / or ? may have ended the password, whose rest would be printed as another part.
+var unencodedPasswordPattern = regexp.MustCompile(`#|^[^/]*//[^/?]*(/[^?]*|\?[^=]*)@`)
+
 // NewJob validates the target's name and the source's connection URI. No error contains sourceURI, which can hold a password.
 func NewJob(name, sourceURI string) (Job, error) {
 	if !tenant.IsValidName(name) {
@@ -34,7 +37,7 @@ func NewJob(name, sourceURI string) (Job, error) {
 		return Job{}, fmt.Errorf("names that start with %s are reserved for dry runs", dryRunPrefix)
 	}
 	source, err := url.Parse(sourceURI)
-	if err != nil || strings.Contains(sourceURI, "#") || !strings.HasPrefix(sourceURI, "postgres://") && !strings.HasPrefix(sourceURI, "postgresql://") {
+	if err != nil || unencodedPasswordPattern.MatchString(sourceURI) || !strings.HasPrefix(sourceURI, "postgres://") && !strings.HasPrefix(sourceURI, "postgresql://") {
 		return Job{}, fmt.Errorf("the source of %s is not a URI of the form postgres://USER:PASSWORD@HOST:PORT/DATABASE; percent-encode special characters", name)
 	}
 	return Job{Name: name, source: source}, nil

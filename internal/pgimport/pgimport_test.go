@@ -1,6 +1,10 @@
 package pgimport
 
 import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,6 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
 
+	"github.com/baltra/baltradb/internal/admin/adminapi"
 	"github.com/baltra/baltradb/internal/sql/types/collation"
 	"github.com/baltra/baltradb/internal/tenant"
 )
@@ -44,6 +49,8 @@ func TestManifestErrorsNameTheLineAndHideThePassword(t *testing.T) {
 		"a pg:/h/a\nb postgres://h/b":        "line 1: the source of a is not a URI",
 		"name,url\na,postgres://secret,h/a":  "line 2: the row has 3 fields",
 		"a postgres://u:1#secret@h/a":        "percent-encode",
+		"a postgres://u:/secret@h/a":         "percent-encode",
+		"a postgres://u:1?secret@h/a":        "percent-encode",
 		"a postgres://h/a\na postgres://h/b": "line 2: the name a is also on line 1",
 	} {
 		_, err := ReadManifest(strings.NewReader(content))
@@ -110,4 +117,39 @@ func TestRateLimitCoversBatchesAboveTheBurst(t *testing.T) {
 		require.NoError(t, meter.waitForRate(t.Context(), 5*copyBatchSize/2))
 		require.Equal(t, 1500*time.Millisecond, time.Since(start))
 	})
+}
+
+// runVerifiedJob runs a job whose copy is verified and whose source is frozen. updateStatus answers the request that ends the suspension.
+func runVerifiedJob(t *testing.T, isInterrupted bool, updateStatus int) (Record, error) {
+	ctx, interrupt := context.WithCancel(t.Context())
+	defer interrupt()
+	server := httptest.NewServer(http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodDelete && isInterrupted {
+			interrupt()
+		} else if request.Method == http.MethodPatch {
+			writer.WriteHeader(updateStatus)
+		}
+		fmt.Fprint(writer, `{"id": "1"}`)
+	}))
+	defer server.Close()
+	job, err := NewJob("a", "postgres://127.0.0.1/a")
+	require.NoError(t, err)
+	stateFile, err := OpenStateFile(filepath.Join(t.TempDir(), "state"))
+	require.NoError(t, err)
+	defer stateFile.Close()
+	require.NoError(t, stateFile.saveState(&Record{Name: "a", ID: "1", Source: job.getSourceAddress(), FrozenDatabase: "a"}, StateVerified))
+	importer := Importer{Options: Options{AllowedKinds: []Kind{KindChangedSource}}, Client: adminapi.NewClient([]string{server.URL}, "", nil), StateFile: stateFile}
+	record, _, err := importer.RunJob(ctx, job)
+	return record, err
+}
+
+func TestInterruptCompletesAVerifiedCopy(t *testing.T) {
+	record, err := runVerifiedJob(t, true, http.StatusOK)
+	require.NoError(t, err)
+	require.Equal(t, StateImported, record.State)
+}
+
+func TestFailureAfterVerificationReportsTheFrozenSource(t *testing.T) {
+	_, err := runVerifiedJob(t, false, http.StatusForbidden)
+	require.ErrorContains(t, err, "its source stays read-only")
 }
