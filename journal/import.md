@@ -2,7 +2,7 @@
 
 ## Problem
 
-The documented way was `db create`, then `pg_dump | psql`. A review (inherited figures) found 5 databases/s, an empty live database after each failure, a failure on
+The documented way was `db create`, then `pg_dump | psql`. Inherited measurements found 5 databases/s, an empty live database after each failure, a failure on
 any `GRANT` to another role, and no warning about the collation.
 
 ## Decisions
@@ -36,10 +36,25 @@ The first version printed its differences and continued, tried only the schema i
 One run imported 200 `en_US.UTF-8` databases, 20 with writers. It killed the import three times, and then a storage node and a query node.
 Each copy had its source's rows in its source's order, with all 8,898 acknowledged inserts.
 
+An independent run imported 200 smaller ones, 13 with writers. It killed or interrupted the import ten times, then killed a storage node, a query node and the import's sessions on the source.
+No partial copy accepted a connection, and each copy equaled its source. It and a reading of the code found:
+
+| Find | Outcome |
+| --- | --- |
+| Two of four interrupts met a job between its verification and the end of its suspension. It was reported as failed, with its source frozen and its copy suspended. | That step now ignores the interrupt, and any other failure there says that the source stays read-only. |
+| A password that starts with `/` parses as a database name, which errors print. | A URI with an unencoded `@` in its path or in a parameter's name is refused. |
+| `lib/pq` sends `BEGIN READ WRITE` by default, as its source shows. | Open: the freeze does not stop it. The manual says to stop such an app. |
+
 ## Measurements
 
-The manual has the current figures. Of the cluster's CPU time, the storage node that was profiled spent about 21% on flushes and compactions, and 12% on the reads of foreign keys and the verification. No single function stood out.
-The target of 50 databases per second has not been measured: it needs about 28 cores in all.
+The manual has the current figures: 11.6 to 12.1 databases per second on 32 cores, at commit 18f06ef5. That misses the target of 50 by a factor of four.
+The first of the three runs hit its timeout after it had printed its figures. The runs' further flags were not recorded.
+
+On three cores, with all files in memory, one run of 100 had given 5.2 per second, at 51, 123 and 374 ms of CPU time for the import, the source and the cluster.
+The estimate from that, 50 per second on 28 cores, was wrong twice: the cluster took 773 to 957 ms per database on the large machine, and only 12 to 14 cores were busy.
+Neither has been profiled there.
+
+Of the cluster's CPU time on the small machine, the storage node that was profiled spent about 21% on flushes and compactions, and 12% on the reads of foreign keys and the verification. No single function stood out.
 
 A neighbor ran 200 reads and updates per second, on a cluster with two cores. The source, the import and the neighbor's client shared a third.
 
