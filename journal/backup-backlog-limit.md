@@ -33,6 +33,9 @@ The limit is 256 MiB so that one round of 4 s and one upload fit at about 50 MB/
 No acknowledgment waits after its commit any more, except for a required upload. That removes the deferred waits of hot-row batches, and the repetition of holds for resent, fenced and sequence requests.
 The shortened stall detection, which asked other nodes, served only to release small commits sooner, and is gone too.
 
+The first version exempted every insert into a table with a `serial` or identity column. Its `nextval` request takes the table's lock, so the commit counted as that of a transaction that already writes.
+An independent tester found it with 60 such writers, which committed 1,274 rows in 8 s above the limit. That request now waits too.
+
 ## Tests
 
 internal/backup/backlog_limit_test.go and test/bugs/backup/backlog_limit_holds_only_heavy_writer check the new rule. The cases that lost a cluster 11 s after a commit now lose it as soon as `restorable_through` has passed the commit.

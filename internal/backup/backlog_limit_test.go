@@ -141,6 +141,25 @@ func TestBlockWaitsForTheBackupOnlyBeforeItsFirstWrite(t *testing.T) {
 	require.Positive(t, retryCount.Load())
 }
 
+func TestInsertWaitsForTheBackupBeforeItLocksItsSequence(t *testing.T) {
+	t.Parallel()
+	database, releaseLink := newLimitedFixture(t, clusterconfig.LatestVersion)
+	sequence := kv.Sequence{ID: 10, Increment: 1, Min: 1, Max: 100}
+	creation := database.beginTransaction()
+	require.NoError(t, creation.CreateSequence(sequence.ID, kv.SequenceState{LastValue: 1}))
+	_, err := creation.Commit(t.Context())
+	require.NoError(t, err)
+	backlog := database.commitRows(makeRows(8, 0, 1, makeRandomValue(largeRowSize)))
+	session, _, _, err := database.NewClient(kvclient.Config{Sender: retryObserver{database.Cluster, releaseLink}}).OpenDatabase(t.Context(), "app", 0)
+	require.NoError(t, err)
+	txn := session.Begin(kv.TxnOptions{Meter: admission.NewUnlimitedMeter()})
+	defer txn.Rollback()
+	txn.AnnounceInsert(9)
+	_, _, err = txn.AdvanceSequence(t.Context(), sequence, 1)
+	require.NoError(t, err)
+	require.True(t, database.isUploaded(backlog.version))
+}
+
 // requestCounter counts the requests of each type.
 type requestCounter struct {
 	kv.Sender

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -60,6 +61,33 @@ func TestRequiredUploadOutlastsTheSuspicionOfAStall(t *testing.T) {
 	database.commitRows(makeRows(8, 1, 1, "before the pause"))
 	database.config.Store.bucket.(*directoryBucket).recordStall()
 	require.True(t, database.commitWithRequiredUpload())
+}
+
+func TestRequiredUploadOutlastsAnyBacklogThatProgresses(t *testing.T) {
+	t.Parallel()
+	for name, hasProgress := range map[string]bool{"progress": true, "no progress": false} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			database, link, releaseLink := newSlowFixture(t)
+			first := database.commitRows(makeRows(9, 0, 1, makeRandomValue(2*maxSmallExportSize)))
+			database.ObserveChange(database.name, 0, true)
+			database.waitUntil("the upload has started", func(Statistics) bool { return link.blockedCount.Load() > 0 })
+			database.commitRows(makeRows(9, 1, 1, makeRandomValue(2*maxSmallExportSize)))
+			waitCount := 0
+			require.Equal(t, hasProgress, database.commitWithRequiredUploadAndObserve(func() {
+				if waitCount++; waitCount > 1 {
+					releaseLink()
+					return
+				}
+				database.clockOffset.Add(int64(70 * time.Second))
+				if hasProgress {
+					link.mayContinue <- struct{}{}
+					database.waitUntil("the first commit is uploaded", func(Statistics) bool { return database.isUploaded(first.version) })
+				}
+				database.clockOffset.Add(int64(70 * time.Second))
+			}))
+		})
+	}
 }
 
 // cancelableSender fails each request whose context has ended.

@@ -30,6 +30,8 @@ type backupBacklog struct {
 	isLastPartRead bool
 	// progressAt is the time of the last upload, or the last at which the backlog was small.
 	progressAt time.Duration
+	// advancedAt is the time of the last upload that had an extent, or else of the view's loading.
+	advancedAt time.Duration
 	// waiters await the next upload.
 	waiters waitQueue
 }

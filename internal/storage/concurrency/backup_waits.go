@@ -17,6 +17,7 @@ const (
 	// A large backlog that has had no upload for backlogProgressTimeout holds back no transaction.
 	backlogProgressTimeout = time.Minute
 	// A required upload is awaited for minRequiredUploadWait even if the store seems to fail, as it does just after a pause of this node.
+	// maxRequiredUploadWait starts again with each upload of the changes before it, so it does not bound the backlog.
 	minRequiredUploadWait, maxRequiredUploadWait = 2 * time.Second, 2 * time.Minute
 	// backupWaitTimeout is also the period at which a waiter notices the uploads of other databases, and a failure of the store.
 	backupWaitTimeout = message.WaitTimeout / 2
@@ -47,6 +48,8 @@ func (a *attempt) startsToWriteLocked() bool {
 		return locker != nil && !isAdvisory && (body.Lock.LocksRows() || announcesWrites(locker))
 	case *message.Acquire:
 		return locker != nil && !body.IsRecovery && (len(body.Candidates) > 0 || announcesWrites(locker))
+	case *message.AdvanceSequence:
+		return locker != nil && announcesWrites(locker)
 	default:
 		return false
 	}
@@ -94,7 +97,7 @@ func (a *attempt) awaitBackup(await *message.AwaitBackup) error {
 func (a *attempt) waitForRequiredUploadLocked(version kv.Version) error {
 	age := time.Duration(max(0, a.server.history.Now()-version)) * time.Microsecond
 	switch isProgressing := a.expediteUploadLocked(a.server.config.Backup.GetWallTime().Add(-age).UnixMicro()); {
-	case isProgressing && age <= maxRequiredUploadWait:
+	case isProgressing && min(age, a.now-a.view.backlog.advancedAt) <= maxRequiredUploadWait:
 		return a.waitForUploadLocked(backupWaitTimeout)
 	case age < minRequiredUploadWait:
 		return a.waitForUploadLocked(min(minRequiredUploadWait-age, backupWaitTimeout))

@@ -64,6 +64,9 @@ func (a *attempt) advanceBackup(advance *message.AdvanceBackup) error {
 		if home.backup.Cursor == advance.Cursor && home.backup.StoreID == advance.ExpectedStoreID {
 			a.writeExtents(advance.DatabaseID, advance.Extents...)
 			a.setBackupStateLocked(pending, home.getAdvancedStateLocked(advance))
+			if len(advance.Extents) > 0 {
+				home.backlog.advancedAt = a.now
+			}
 			// Without a pending version, no change remains.
 			a.recordUploadLocked(cmp.Or(home.backup.PendingVersion, newVersion) - 1)
 		}

@@ -102,7 +102,7 @@ func loadView(owner *tenant, rangeLeader *leader, now time.Duration) (*view, err
 	loaded := &view{tenant: owner, leader: rangeLeader, isHome: rangeLeader.span.Contains(owner.prefix)}
 	loaded.pages = rangeLeader.server.scanCache.OpenSet(rangeLeader.nonce, owner.prefix)
 	loaded.resentAt, loaded.loggedAt = rangeLeader.getAppliedVersion(), rangeLeader.getAppliedVersion()
-	loaded.backlog.startVersion = loaded.loggedAt
+	loaded.backlog.startVersion, loaded.backlog.advancedAt = loaded.loggedAt, now
 	loaded.outcomeWindow = mvcc.MakeOutcomeWindow(loaded.loggedAt)
 	loaded.gapVersion = kv.Version(rangeLeader.gapVersion.Load())
 	loaded.writtenAt.raiseAll(rangeLeader.getAppliedVersion())
