@@ -67,6 +67,8 @@ func TestOneObjectHoldsEveryUrgentExportFromTheTimeOfItsPredecessor(t *testing.T
 		f.waitUntil("the first object has reached the store", func(Statistics) bool { return link.blockedCount.Load() > 0 })
 	}
 	f.waitUntil("the other exports have ended", func(Statistics) bool { return len(uploader.exported[smallWriter].exports) == databaseCount })
+	// A database that is evicted during its upload keeps its mark until another round.
+	uploader.queue.startRound(0)
 	link.openGate()
 	f.waitUntilUploaded()
 	require.Len(t, f.listObjects("recent/"), 2)

@@ -114,6 +114,11 @@ func TestCancellationConfirmsNoRequiredUpload(t *testing.T) {
 	}
 	cancelRequest := sqlstate.Errorf(sqlstate.QueryCanceled, "canceled")
 	require.True(t, sqlstate.HasCode(waitAfterCancellation(cancelRequest), sqlstate.StatementCompletionUnknown))
+	termination := sqlstate.Errorf(sqlstate.AdminShutdown, "terminated")
+	termination.Severity = "FATAL"
+	failure := sqlstate.Convert(waitAfterCancellation(termination))
+	require.Equal(t, sqlstate.StatementCompletionUnknown, failure.Code)
+	require.Equal(t, termination.Severity, failure.Severity)
 	require.False(t, database.isUploaded(version))
 	require.NoError(t, waitAfterCancellation(kv.ErrStatementTimeout))
 	require.True(t, database.isUploaded(version))
