@@ -13,7 +13,7 @@ from cluster import BASE_PORT, Cluster, IS_CONTROL, run_case
 from link_limiter import LinkLimiter
 
 WRITES = [
-    ["INSERT INTO item VALUES (2)"], ["UPDATE item SET id = 2 WHERE id = 1"], ["CREATE TABLE other (id int)"],
+    ["INSERT INTO item VALUES (2)"], ["UPDATE item SET id = 2 WHERE id = 1"], ["CREATE TABLE other (id int)"], ["INSERT INTO event DEFAULT VALUES"],
     ["BEGIN", "SELECT FROM item WHERE id = 1 FOR UPDATE"], ["BEGIN", "SELECT count(*) FROM item", "INSERT INTO item VALUES (2)", "COMMIT"]]
 
 
@@ -36,7 +36,7 @@ def check():
           Cluster("--storage-nodes", "1", "--query-nodes", "1", "--backup-url", minio.get_url(link.port), *flags) as cluster):
         for name in ("bulk", "shop"):
             cluster.create_database(name)
-            cluster.connect(name).execute("CREATE TABLE item (id int, content bytea); INSERT INTO item VALUES (1)")
+            cluster.connect(name).execute("CREATE TABLE item (id int, content bytea); INSERT INTO item VALUES (1); CREATE TABLE event (id serial)")
         wait_for_upload(cluster)
         link.bytes_per_second, connection = 5e5, cluster.connect("bulk")
         connection.execute("INSERT INTO item VALUES (3, %b)", [os.urandom(12_000_000)])
