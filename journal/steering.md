@@ -92,6 +92,11 @@ A node shed most of its load into its own zone, whose nodes then did the same.
 
 Utilization counts only the process. Where other load fills the machine, the rate is therefore too high near saturation. That matters only once sessions move.
 
+### A weight needs a floor
+
+An independent test cut one of two query nodes off from storage. That idle node became the baseline, so the other one's weight fell until it rounded to zero, which is also the weight of a node without storage.
+The cut-off node left the answers after 2 s and returned after 10 s. The regulator now stops at 10⁻⁹, and weights are relative, so only a failed check gives zero.
+
 ## The inputs
 
 | How routers learn the health | Finding, by argument |

@@ -16,6 +16,8 @@ const (
 	// At twice a limit or more, the weight falls by up to decreaseRate per second of itself. It rises by up to increaseRate per second,
 	// from increaseHeadroom below all limits. Both rates go to zero at a limit, where the weight therefore settles.
 	decreaseRate, increaseRate, increaseHeadroom = 4.0, 0.1, 0.3
+	// minWeight keeps a loaded node ahead of one that cannot reach storage, whose weight is zero.
+	minWeight = 1e-9
 	// warmUpTime is the uptime from which a node can have the full weight.
 	warmUpTime = 20 * time.Second
 	// The median of the last sampleCount samples counts, so one garbage collection changes nothing.
@@ -47,7 +49,7 @@ func (r *Regulator) AddSample(sample, baseline Health, interval, uptime time.Dur
 	} else {
 		weight += increaseRate * min(-excess/increaseHeadroom, 1) * interval.Seconds()
 	}
-	weight = min(weight, 1, float64(uptime)/float64(warmUpTime))
+	weight = min(max(weight, minWeight), 1, float64(uptime)/float64(warmUpTime))
 	r.reduction = 1 - weight
 	return weight, health
 }

@@ -157,3 +157,15 @@ func BenchmarkChooseNodes(b *testing.B) {
 		view.ChooseNodes(Key(mixHash(0, index)), index, float64(index%2*20))
 	}
 }
+
+func TestLoadedNodePrecedesNodeWithoutStorage(t *testing.T) {
+	const interval = 250 * time.Millisecond
+	reports := makeReports(2)
+	reports[0].Weight = 0
+	var regulator Regulator
+	for range time.Minute / interval {
+		// The idle node is the baseline.
+		reports[1].Weight, _ = regulator.AddSample(Health{Utilization: 0.5}, Health{}, interval, time.Hour)
+		require.Equal(t, []float64{0, 1}, buildView(reports).weights)
+	}
+}
