@@ -35,7 +35,7 @@ type realCommand struct {
 	FullSize       fullSizeFlag `env:"-" help:"Take the defaults of the whole fleet: 1.2 million databases, 300,000 operations per second, and five noisy tests, for five minutes."`
 	DelayedAddress string       `hidden:"" default:"127.0.0.1:0" help:"Address of the null server that stands for storage. The testbed sets it."`
 	workload.RealOptions
-	Testbed testbed.ClusterOptions `embed:"" group:"Testbed" set:"query_nodes=6" set:"network_threads=1" set:"store_delay=60ms"` //nolint:staticcheck // kong reads repeated tags.
+	Testbed testbed.ClusterOptions `embed:"" group:"Testbed" set:"query_nodes=6" set:"network_threads=1"` //nolint:staticcheck // kong reads repeated tags.
 	generatorFlags
 }
 

@@ -41,7 +41,7 @@ type NoisyOptions struct {
 	OverloadRate       float64       `group:"Viral tenants" default:"160000" json:"overload_rate" help:"Queries per second of each during --overload."`
 	ViralDatabase      string        `group:"Viral tenants" placeholder:"NAME" json:"viral_database,omitempty" help:"Use this viral database of an earlier run with --keep, in every phase. Several runs can read it at once."`
 	ViralBudget        int64         `group:"Viral tenants" xor:"budget" json:"viral_budget" placeholder:"RU" help:"RU per second of each, and its burst. The report then gives its consumption. Default: enough for its highest rate."`
-	DefaultViralBudget bool          `group:"Viral tenants" xor:"budget" json:"default_viral_budget,omitempty" help:"Leave each on the cluster's default budget, and report its consumption."`
+	DefaultViralBudget bool          `group:"Viral tenants" xor:"budget" json:"default_viral_budget,omitempty" help:"Leave each on the cluster's default budget of request units, and report its consumption."`
 	ViralUsers         int           `group:"Viral tenants" default:"200" json:"viral_users" help:"Users in each; each user has 10 posts."`
 	ViralConnections   int           `group:"Viral tenants" default:"256" json:"viral_connections" help:"Pool size of each. It must exceed the rate times the latency, or the pool limits the rate."`
 

@@ -15,6 +15,8 @@ import (
 const (
 	// maxCandidateCount ends the search for names in a range that covers almost none of the key space.
 	maxCandidateCount, maxCandidateBatchSize = 50_000_000, 500_000
+	// viralStorageSize replaces the default limit, which 20,000 inserts per second reach within three minutes.
+	viralStorageSize = 64 << 30
 	// maxRunawayRowSize bounds the stored bytes of one row that a runaway is loaded with.
 	maxRunawayRowSize = 128
 )
@@ -52,7 +54,7 @@ func (n *noisy) createDatabases(ctx context.Context) error {
 			if rate := n.options.ViralBudget; rate > 0 {
 				definition.budget = &adminapi.BudgetUpdate{RUPerSecond: &rate, BurstRU: &rate}
 			} else if n.options.DefaultViralBudget {
-				definition.budget = nil
+				definition.budget = &adminapi.BudgetUpdate{StorageBytes: new(int64(viralStorageSize))}
 			}
 		case index >= idleEnd:
 			definition.scripts = n.runaway.Scripts

@@ -138,13 +138,15 @@ func newRealTest(environment Environment, options RealOptions) (*realTest, error
 	return &realTest{newFleet(g, fleetOptions), options}, nil
 }
 
-// RunReal runs one generator's part of a step, which is setup, run or delete. Generator 0 has no part in setup and delete, and delete has no report.
+// RunReal runs one generator's part of a step, which is setup, run or delete. Generator 0 has no part in setup, and delete has no report.
 func RunReal(ctx context.Context, environment Environment, step string, options RealOptions) (*report.Report, error) {
 	r, err := newRealTest(environment, options)
 	var result *report.Report
 	switch {
-	case err != nil || step != "run" && options.GeneratorIndex == 0:
+	case err != nil || step == "setup" && options.GeneratorIndex == 0:
 		return nil, err
+	case step == "delete" && options.GeneratorIndex == 0:
+		return nil, r.deleteNeighbors(ctx)
 	case step != "run":
 		r.fleet.options.Step = step
 		return RunFleet(ctx, environment, r.fleet.options)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func (r *realTest) measureFirstQueries(ctx context.Context) (*report.Report, err
 	for number := r.fleet.options.getActiveCount(); number < r.options.Databases; number++ {
 		idleNames = append(idleNames, r.fleet.options.makeName(number))
 	}
-	neighborNames, createdNames, err := r.prepareNeighbors(ctx, idleNames)
+	neighborNames, err := r.prepareNeighbors(ctx, idleNames)
 	if err != nil {
 		return nil, err
 	}
@@ -54,8 +55,20 @@ func (r *realTest) measureFirstQueries(ctx context.Context) (*report.Report, err
 	}
 	// The cluster does not serve these.
 	r.recorder.AddSeries(nullSeries).ExtraOperationCount = -1
-	result, err := r.measureTenants(ctx, nil)
-	return result, cmp.Or(err, r.deleteDatabases(ctx, len(createdNames), func(index int) string { return createdNames[index] }))
+	return r.measureTenants(ctx, nil)
+}
+
+// deleteNeighbors deletes the databases that prepareNeighbors has created in all runs.
+func (r *realTest) deleteNeighbors(ctx context.Context) error {
+	pattern, names := regexp.MustCompile("^"+r.options.Prefix+`_n\d+_1_\d+$`), []string(nil)
+	for database, err := range r.Target.(*client.Cluster).Admin.ListDatabases(ctx) {
+		if err != nil {
+			return err
+		} else if pattern.MatchString(database.Name) {
+			names = append(names, database.Name)
+		}
+	}
+	return cmp.Or(r.deleteDatabases(ctx, len(names), func(index int) string { return names[index] }), r.checkSkippedSteps())
 }
 
 func runNullQuery(_ app.Dataset, connection *client.Connection, _ *rand.Rand) error {
@@ -63,8 +76,9 @@ func runNullQuery(_ app.Dataset, connection *client.Connection, _ *rand.Rand) er
 	return err
 }
 
-// prepareNeighbors returns the idle databases in the noisy tests' ranges, in random order. It creates those that the fleet lacks.
-func (r *realTest) prepareNeighbors(ctx context.Context, idleNames []string) (names, createdNames []string, err error) {
+// prepareNeighbors returns the idle databases in the noisy tests' ranges, in random order. It creates those that the fleet lacks,
+// and later runs reuse them.
+func (r *realTest) prepareNeighbors(ctx context.Context, idleNames []string) ([]string, error) {
 	existingByTest, missingByTest := make([][]string, len(r.options.Modes)), make([][]string, len(r.options.Modes))
 	var group errgroup.Group
 	for testIndex := range r.options.Modes {
@@ -76,12 +90,12 @@ func (r *realTest) prepareNeighbors(ctx context.Context, idleNames []string) (na
 		})
 	}
 	if err := group.Wait(); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	createdNames = slices.Concat(missingByTest...)
-	names = append(slices.Concat(existingByTest...), createdNames...)
+	createdNames := slices.Concat(missingByTest...)
+	names := append(slices.Concat(existingByTest...), createdNames...)
 	r.newRandom().Shuffle(len(names), func(left, right int) { names[left], names[right] = names[right], names[left] })
-	return names, createdNames, r.forEach(ctx, "creating neighbors", len(createdNames), func(ctx context.Context, index int) error {
+	return names, r.forEach(ctx, "creating neighbors", len(createdNames), func(ctx context.Context, index int) error {
 		return r.loadDataset(ctx, createdNames[index], nil, app.MinUserCount)
 	})
 }

@@ -3,6 +3,7 @@
 package testbed
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -23,9 +24,9 @@ type ClusterOptions struct {
 	NodeCPUs       int           `name:"node-cpus" default:"4" help:"Most processors that each node uses."`
 	NodeMemory     string        `default:"2GiB" placeholder:"SIZE" help:"Each node's memory."`
 	DevFlag        []string      `sep:"none" placeholder:"--FLAG=VALUE" help:"Further flag for \"baltradb dev\"; repeatable."`
-	KeepDir        string        `type:"path" placeholder:"DIR" help:"Keep the cluster's data and logs in this directory. Default: a temporary one."`
+	KeepDir        string        `type:"path" placeholder:"DIR" help:"Keep the cluster's data and logs in this directory; needs --store-delay 0s. Default: a temporary one."`
 	RoundTrip      time.Duration `group:"Network" default:"3ms" help:"Delay that is added to each round trip with a storage node."`
-	StoreDelay     time.Duration `group:"Network" default:"${store_delay=0s}" help:"Time of a PUT in the backup store, which is in the testbed's memory. With 0s, the store is a directory, which --keep-dir keeps."`
+	StoreDelay     time.Duration `group:"Network" default:"60ms" help:"Time of a PUT in the backup store, which is in the testbed's memory. With 0s, the store is a directory."`
 	NetworkThreads int           `group:"Network" default:"${network_threads=3}" help:"Threads that forward packets."`
 }
 
@@ -45,6 +46,8 @@ func (o Options) validate() error {
 		return fmt.Errorf("--round-trip is %v, expected 0s to 1s", o.RoundTrip)
 	case o.StoreDelay < 0:
 		return fmt.Errorf("--store-delay is %v, expected at least 0s", o.StoreDelay)
+	case o.StoreDelay > 0 && o.KeepDir != "":
+		return errors.New("--keep-dir needs --store-delay 0s, because a delayed store is not kept")
 	case o.NetworkThreads < 1:
 		return fmt.Errorf("--network-threads is %d, expected at least 1", o.NetworkThreads)
 	case o.BrokenNodes < 0 || o.BrokenNodes > o.StorageNodes:

@@ -46,5 +46,5 @@ def check():
 
 if "BALTRADB_DATA_DIR" in os.environ:
     run_case(check)
-FLAGS = ("--storage-nodes", "3", "--query-nodes", "1", "--node-cpus", "2", "--node-memory", "1GiB", "--network-threads", "1", "--round-trip", "3ms")
+FLAGS = ("--storage-nodes", "3", "--query-nodes", "1", "--node-cpus", "2", "--node-memory", "1GiB", "--network-threads", "1", "--round-trip", "3ms", "--store-delay", "0s")
 sys.exit(subprocess.run([BALTRADB, "testbed", *FLAGS, "--", sys.executable, __file__]).returncode)
