@@ -6,7 +6,7 @@ with the only replica of each recovered range. CONTROL=1 keeps the backup store,
 """
 import time
 
-from cluster import Cluster, IS_CONTROL, run_case
+from cluster import Cluster, IS_CONTROL, run_case, wait_until
 from old_disk_steps import copy_disk, create_table, describe_node, list_ids, restore_disk
 from operator_steps import recover_unavailable_ranges
 
@@ -14,6 +14,13 @@ from operator_steps import recover_unavailable_ranges
 def remove_flag(command, flag):
     index = command.index(flag)
     return command[:index] + command[index + 2:]
+
+
+def recover_and_resume(cluster):
+    """A recovery without the store suspends the database."""
+    recover_unavailable_ranges(cluster, is_store_lost=not IS_CONTROL)
+    wait_until(lambda: cluster.call_admin("GET", "/v1/recovery")[1].get("finished"), 60, "the end of the recovery")
+    cluster.call_admin("PATCH", "/v1/databases/shop", {"suspended": False})
 
 
 def check():
@@ -33,11 +40,11 @@ def check():
         cluster.restart_node(survivor, [*survivor["command"], "--accept-old-disk"])
         cluster.restart_node(cluster.get_nodes("query")[0])
         time.sleep(8)
-        recover_unavailable_ranges(cluster)
+        recover_and_resume(cluster)
         cluster.connect("shop").execute("INSERT INTO item VALUES (3)")
         cluster.restart_node(returning)
         time.sleep(8)
-        recover_unavailable_ranges(cluster)
+        recover_and_resume(cluster)
         ids = list_ids(cluster)
         if not ids or 3 not in ids:
             return f"item has {ids}, expected the acknowledged row 3; {describe_node(cluster, survivor)}"
