@@ -1,4 +1,5 @@
 """A database of about 16 ranges on five storage nodes."""
+import contextlib
 import itertools
 import time
 
@@ -7,10 +8,26 @@ from helpers import list_ranges
 from operator_steps import recover_unavailable_ranges, wait_until_replicated
 
 ROW_COUNT = 6000
+MAX_SETUP_COUNT = 15
 
 
 def make_cluster():
     return Cluster("--query-nodes", "1", "--storage-nodes", "5", "--node-cpus", "1", "--max-range-bytes", "1MiB")
+
+
+@contextlib.contextmanager
+def start_suitable_cluster(create_cluster, set_up):
+    """Yields the first cluster for which `set_up` returns a result, and that result.
+
+    The balance may move only the ranges of other databases, so a cluster with an unsuitable placement is replaced before any fault.
+    """
+    for _ in range(MAX_SETUP_COUNT):
+        with create_cluster() as cluster:
+            if result := set_up(cluster):
+                yield cluster, result
+                return
+        print("the placement is unsuitable", flush=True)
+    raise RuntimeError(f"none of {MAX_SETUP_COUNT} clusters had a suitable placement")
 
 
 def create_split_database(cluster):
@@ -22,6 +39,12 @@ def create_split_database(cluster):
     time.sleep(15)
     wait_until_replicated(cluster)
     return [listed["replica_node_ids"] for listed in cluster.call_admin("GET", "/v1/databases/shop/ranges")[1]["ranges"]]
+
+
+def create_scattered_database(cluster):
+    """Returns two node IDs that are a majority of a range but not of home, and that range's replica node IDs, or None."""
+    home, *others = create_split_database(cluster)
+    return next(((pair, other) for other in others for pair in itertools.combinations(other, 2) if not set(pair) <= set(home)), None)
 
 
 def find_survivor_id(cluster, connection):

@@ -9,6 +9,7 @@ import psycopg
 from cluster import BALTRADB, Cluster, IS_CONTROL, wait_until
 from helpers import find_node, list_ranges, wait_until_replicated
 from recovery_plan_steps import wait_until_restorable
+from split_database_steps import start_suitable_cluster
 
 ROW_COUNT, UPDATED_ROW_COUNT = 4000, 40
 
@@ -41,19 +42,24 @@ def query_as_operator(cluster, name, query):
         return connection.execute(query).fetchone()[0]
 
 
+def create_independent_range(cluster):
+    wait_until_replicated(cluster, 33)
+    cluster.create_database("shop")
+    connection = cluster.connect("shop")
+    connection.execute(f"""
+        CREATE TABLE item (id int PRIMARY KEY, is_paid boolean, body text);
+        INSERT INTO item SELECT id, false, (SELECT string_agg(md5(id || '.' || part), '') FROM generate_series(1, 30) part)
+        FROM generate_series(1, {ROW_COUNT}) id""")
+    wait_until(lambda: len(list_ranges(cluster, "shop")) >= 8, 60, "splits")
+    time.sleep(15)
+    placement = find_independent_range(cluster)
+    return placement and (connection, *placement)
+
+
 def check_rows_outside_home(loses_home):
     """Loses commits of a split database that only its other ranges have. Home keeps an outdated replica, or none if loses_home."""
-    with Cluster("--query-nodes", "1", "--storage-nodes", "5", "--node-memory", "512MiB", "--max-range-bytes", "512KiB") as cluster:
-        wait_until_replicated(cluster, 33)
-        cluster.create_database("shop")
-        connection = cluster.connect("shop")
-        connection.execute(f"""
-            CREATE TABLE item (id int PRIMARY KEY, is_paid boolean, body text);
-            INSERT INTO item SELECT id, false, (SELECT string_agg(md5(id || '.' || part), '') FROM generate_series(1, 30) part)
-            FROM generate_series(1, {ROW_COUNT}) id""")
-        wait_until(lambda: len(list_ranges(cluster, "shop")) >= 8, 60, "splits")
-        time.sleep(15)
-        range_id, home_node_ids = wait_until(lambda: find_independent_range(cluster), 60, "a range on other nodes")
+    flags = "--query-nodes", "1", "--storage-nodes", "5", "--node-memory", "512MiB", "--max-range-bytes", "512KiB"
+    with start_suitable_cluster(lambda: Cluster(*flags), create_independent_range) as (cluster, (connection, range_id, home_node_ids)):
         survivor, *lost_nodes = [find_node(cluster, node_id) for node_id in home_node_ids]
         if not IS_CONTROL:
             cluster.kill_node(survivor)

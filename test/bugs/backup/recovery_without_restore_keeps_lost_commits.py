@@ -3,7 +3,6 @@
 The survivor has missed an uploaded UPDATE, so the backup has changes that the database lacks. See docs/restore.md, and docs/operations.md, Recover lost ranges.
 CONTROL=1 keeps the survivor running, so no commit is lost.
 """
-import itertools
 import os
 import time
 
@@ -11,15 +10,13 @@ from backup_helpers import run_restore
 from cluster import Cluster, IS_CONTROL, PASSWORD, run_case, wait_until
 from operator_steps import recover_unavailable_ranges
 from recovery_plan_steps import wait_until_restorable
-from split_database_steps import create_split_database, find_nodes, make_cluster
+from split_database_steps import create_scattered_database, find_nodes, make_cluster, start_suitable_cluster
 
 QUERY = "SELECT count(*), count(*) FILTER (WHERE body LIKE 'changed%'), md5(string_agg(item::text, '' ORDER BY id)) FROM item"
 
 
 def check():
-    with make_cluster() as cluster:
-        home, *others = create_split_database(cluster)
-        lost_ids, replica_ids = next((pair, other) for other in others for pair in itertools.combinations(other, 2) if not set(pair) <= set(home))
+    with start_suitable_cluster(make_cluster, create_scattered_database) as (cluster, (lost_ids, replica_ids)):
         survivor, = find_nodes(cluster, set(replica_ids) - set(lost_ids))
         if not IS_CONTROL:
             cluster.kill_node(survivor)

@@ -2,14 +2,13 @@
 
 See docs/operations.md, Recover lost ranges. CONTROL=1 keeps the survivor running, so no commit is lost.
 """
-import itertools
 import time
 
 import psycopg
 
 from cluster import IS_CONTROL, run_case
 from operator_steps import recover_unavailable_ranges
-from split_database_steps import create_split_database, find_nodes, make_cluster
+from split_database_steps import create_scattered_database, find_nodes, make_cluster, start_suitable_cluster
 
 QUERY = "SELECT count(*) FROM item WHERE body = 'changed'"
 
@@ -27,9 +26,7 @@ def finish_block(connection, *statements):
 
 
 def check():
-    with make_cluster() as cluster:
-        home, *others = create_split_database(cluster)
-        lost_ids, replica_ids = next((pair, other) for other in others for pair in itertools.combinations(other, 2) if not set(pair) <= set(home))
+    with start_suitable_cluster(make_cluster, create_scattered_database) as (cluster, (lost_ids, replica_ids)):
         survivor, = find_nodes(cluster, set(replica_ids) - set(lost_ids))
         operator_uri = cluster.call_admin("POST", "/v1/databases/shop/operator-login")[1]["connection_uri"]
         if not IS_CONTROL:
