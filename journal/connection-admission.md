@@ -128,7 +128,7 @@ The choice also raced with the victim's next statement: 4 of 767 replaced sessio
 The reserve admitted one step for each 350 µs of a fifth of the processors' time, however long the yields took. In one run each of a paused primary at 7,000 statements/s on a busy host, 6,015 pooled statements failed on 83917fea,
 4,053 with the changes above, and none with the reserve too. But a step that costs more than assumed lengthens the yields, which admits more steps, of ever worse ranks. With an RSA key of 8,192 bits
 (`containment/forged_proxy_headers_outrank_trusted_proxy`), 3 to 7 of about 20 neighbors failed in each of three runs, and none in four runs without it. Leaving out the first yield did not help.
-A reserve has to be charged the steps' measured time, as in [the one scheduler](one-scheduler.md).
+A reserve has to be charged the steps' measured time, as in [the one scheduler](one-scheduler.md). It [returned with the certificate's measured cost](collection-tail.md#a-reserve-for-the-queue).
 
 **Not every refusal can have an SQLSTATE.** It has to follow the key exchange. If that is a share *h* of a connection's cost, answering everything at twice the capacity leaves a goodput of (1 − 2*h*) / (1 − *h*),
 which is zero at the *h* of about a half in the profile above. An `ErrorResponse` in reply to `SSLRequest` would come before the server name is known, so it could not spare the neighbors. A connection that is refused
