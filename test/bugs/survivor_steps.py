@@ -43,7 +43,7 @@ def query_as_operator(cluster, name, query):
 
 
 def create_independent_range(cluster):
-    wait_until_replicated(cluster, 33)
+    wait_until_replicated(cluster, 2)
     cluster.create_database("shop")
     connection = cluster.connect("shop")
     connection.execute(f"""
@@ -58,7 +58,8 @@ def create_independent_range(cluster):
 
 def check_rows_outside_home(loses_home):
     """Loses commits of a split database that only its other ranges have. Home keeps an outdated replica, or none if loses_home."""
-    flags = "--query-nodes", "1", "--storage-nodes", "5", "--node-memory", "512MiB", "--max-range-bytes", "512KiB"
+    # Without the ranges of slots, the balance has to move parts of the database.
+    flags = "--query-nodes", "1", "--storage-nodes", "5", "--node-memory", "512MiB", "--max-range-bytes", "512KiB", "--ranges-per-node=-1"
     with start_suitable_cluster(lambda: Cluster(*flags), create_independent_range) as (cluster, (connection, range_id, home_node_ids)):
         survivor, *lost_nodes = [find_node(cluster, node_id) for node_id in home_node_ids]
         if not IS_CONTROL:
